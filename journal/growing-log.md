@@ -57,9 +57,12 @@ Three runs each. The first column is a build that copies the history, and also h
 | The same, execution blocked by the history | 6 to 15 s | 0 |
 
 So references end the stalls, but **did not lower the median, and tripled the p99.** In that build the history writer always had the
-CPU priority of execution, and it encodes a whole segment in one burst. That is the suspected cause, which is not confirmed. It now has
-a low priority until half of its buffer is used, and then continues on a second thread. The other suspect is prefilling;
-`log.retention_bytes` removes it, and `log.always_compress` removes both.
+CPU priority of execution, and it encodes a whole segment in one burst. That was the suspected cause.
+
+30149d7f gave the writer a low priority until half of its buffer was used, and a second thread from then on. In three runs of 25 s its
+p99 was 13, 21 and 178 ms (the last with steal time). With `log.always_compress`, which removes references and prefilling, it was 7.5, 12
+and 16 ms. So the priority is not the cause, and references are at most a part of it. That commit was reverted.
+ The cause of the p99 is open.
 
 ## Wrong guesses
 

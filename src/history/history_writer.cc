@@ -22,17 +22,15 @@ HistoryWriter::HistoryWriter(RecentEntries& recent, SegmentCatalog& catalog, con
       log_(options.allows_references() ? log : nullptr),
       options_(options),
       max_unwritten_bytes_(max_unwritten_bytes),
+      // Execution waits for this thread, so it needs the same CPU priority. See start_step().
       job_(runner_factory, "history-write", "history_write_failed", {}, options.retry_interval,
-           TaskPriority::kCheckpoint),
-      urgent_job_(runner_factory, "history-urgent", "history_write_failed", {},
-                  options.retry_interval, TaskPriority::kCatchUp) {}
+           TaskPriority::kCatchUp) {}
 
 Result<MonotonicTime> HistoryWriter::poll(MonotonicTime now) {
   CIDREL_RETURN_IF_ERROR(status_);
   if (!has_unwritten_chunk()) return kNever;
   if (log_ != nullptr) measure_density();
-  const MonotonicTime due_time = std::max(job_.get_due_time(now), urgent_job_.get_due_time(now));
-  if (due_time > now) return due_time;
+  if (const MonotonicTime due_time = job_.get_due_time(now); due_time > now) return due_time;
   std::optional<ReferencedLog> referenced_log;
   // References take a fraction of the time of a copy, which the retention job can make later.
   const bool is_behind = log_ != nullptr && get_unwritten_bytes() > max_unwritten_bytes_ / 3;
@@ -101,8 +99,7 @@ void HistoryWriter::start_step(const std::optional<ReferencedLog>& referenced_lo
   backlog_.set_amount(
       get_unwritten_bytes() - std::min(get_unwritten_bytes(), options_.segment_bytes),
       options_.segment_bytes);
-  BackgroundJob& job = is_urgent ? urgent_job_ : job_;
-  job.start_step(
+  job_.start_step(
       [this, is_urgent, referenced_log, chunks = std::move(chunks)](TaskRunner& runner) {
         const TaskContext context(runner, TaskPriority::kCheckpoint);  // For the disk only.
         Result<bool> result = write_chunks(chunks, referenced_log, is_urgent);
@@ -169,6 +166,7 @@ void HistoryWriter::finish_discard(BackgroundJob::Step step,
                                    std::function<void(const Result<bool>&)> handle_result) {
   job_.start_step(
       [this, step = std::move(step)](TaskRunner& runner) {
+        const TaskContext context(runner, TaskPriority::kCheckpoint);
         writer_.reset();
         return step(runner);
       },

@@ -19,7 +19,7 @@ class HistoryWriter {
 
   bool needs_locations() const { return log_ != nullptr; }
   bool has_capacity() const { return get_unwritten_bytes() < max_unwritten_bytes_; }
-  bool is_running() const { return job_.is_running() || urgent_job_.is_running(); }
+  bool is_running() const { return job_.is_running(); }
   uint64_t get_segment_count() const { return segment_count_; }
 
   // A transferred checkpoint at `position` may release the log before these entries are written.
@@ -72,11 +72,7 @@ class HistoryWriter {
   uint64_t last_file_bytes_ = 0;
   uint64_t second_last_file_bytes_ = 0;
 
-  // Last, so that a step ends before anything that it uses is destroyed. At most one runs.
-  BackgroundJob job_;
-  // Has the CPU priority of execution, which is about to wait for it. A thread cannot regain a
-  // priority that it has lowered (journal/growing-log.md).
-  BackgroundJob urgent_job_;
+  BackgroundJob job_;  // Last, so that a step ends before anything that it uses is destroyed.
 };
 
 }  // namespace cidrel
