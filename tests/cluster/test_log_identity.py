@@ -189,6 +189,7 @@ def rewind_and_append(cluster):
     cluster.start_node("replica-2")
     cluster.get_node_status("replica-2")
     accept_loss(cluster)
+    cluster.wait_until_ready("proxy-0")  # Until then, it may refuse commands.
     return append_entries(cluster, "new", 150)
 
 
