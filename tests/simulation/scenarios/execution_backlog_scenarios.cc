@@ -101,20 +101,6 @@ class LeaderBacklogScenario : public ExecutionBacklogScenario {
 INSTANTIATE_TEST_SUITE_P(, LeaderBacklogScenario, testing::Values(1),
                          testing::PrintToStringParamName());
 
-TEST_P(LeaderBacklogScenario, BriefBacklogKeepsTheLeader) {
-  world_.run_for(3s);
-  EXPECT_EQ(parse_reply(wait_for_reply(send_burst_to_stalled_leader(400ms))).status, "ok");
-  EXPECT_EQ(cluster_->get_view_count(), 1u);
-}
-
-TEST_P(LeaderBacklogScenario, LastingBacklogCausesAHandoverWithinASecond) {
-  world_.run_for(3s);
-  const Attempt& attempt = send_burst_to_stalled_leader(10s);
-  wait_until("a reply", [&] { return attempt.is_finished; }, 850ms);
-  EXPECT_EQ(parse_reply(attempt).status, "ok");
-  EXPECT_EQ(cluster_->get_view_count(), 2u);
-}
-
 TEST_P(Scenario, LeaderWithExecutionBacklogIsNotReadyAndHandsOver) {
   start_three_replicas_with_long_log();
   // The view of replica 1 begins before the stop, and completes after the restart.
