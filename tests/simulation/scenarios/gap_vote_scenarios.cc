@@ -87,6 +87,61 @@ TEST_P(GapVoteScenario, TransferKeepsTheLastCopyOfAnEntryAfterTheAnchor) {
   verifies_history_ = false;
 }
 
+TEST_P(GapVoteScenario, EntriesAreAcknowledgedOnlyOnceDurable) {
+  start_cluster_with_trimmed_log();
+  commit_after_gap();
+  get_replica(2).get_disk().stall_until(world_.get_time() + 200ms);
+  const Attempt& write = send_command(0, {"LEDGER.CREDIT", "waiting", "alice", "1"});
+  world_.run_for(190ms);
+  EXPECT_FALSE(write.is_finished);
+  wait_until("the commit", [&] { return write.is_finished; }, 50ms);
+}
+
+TEST_P(GapVoteScenario, PartOfTheFirstLogOfAViewIsNotAcknowledged) {
+  options_.replica.protocol.ordering = Ordering::kLeader;
+  start_cluster_with_trimmed_log();
+  world_.run_for(100ms);
+  get_network().add_rule({.sources = get_replica_mask(0, 1), .types = kMessageTypes<SyncAck>});
+  commit_credits(0, "alice", 10);
+  move_leadership_to(1);
+  get_replica(0).crash();
+  const ReplicaStatus leader = get_replica(1).get_status();
+  ASSERT_GE(leader.last_index, leader.commit_point + 10);
+
+  const BatchId last_batch_id = get_replica(1)
+                                    .get_node()
+                                    ->get_replica()
+                                    .get_log()
+                                    .get_keyed_batch(leader.last_index)
+                                    .key.batch_id;
+  const RuleId rule = get_network().add_rule(
+      {.types = kMessageTypes<PayloadReply>, .predicate = [=](const Message& message) {
+         return std::get<PayloadReply>(message).batch_id == last_batch_id;
+       }});
+  drop_calls_of_replica_2();
+  get_replica(2).start();
+  wait_until("a gap vote", [&] { return has_gap(2); });
+  world_.run_for(50ms);
+  EXPECT_EQ(get_replica(1).get_status().commit_point, leader.commit_point);
+  get_network().remove_rule(rule);
+  wait_until(
+      "the commit", [&] { return get_replica(1).get_status().commit_point >= leader.last_index; },
+      200ms);
+}
+
+TEST_P(GapVoteScenario, RebootedReplicaDoesNotVote) {
+  start_cluster_with_trimmed_log();
+  drop_calls_of_replica_2();
+  get_replica(2).lose_power();
+  get_replica(2).start();
+  wait_until("the registration",
+             [&] { return get_replica(2).get_status().disk_state == DiskState::kRegistered; });
+  get_replica(1).crash();
+  const Attempt& write = send_command(0, {"LEDGER.CREDIT", "waiting", "alice", "1"});
+  world_.run_for(1s);
+  EXPECT_FALSE(write.is_finished || has_gap(2));
+}
+
 // Replica 1 has acknowledged the anchor, and never learned of its commit.
 TEST_P(GapVoteScenario, ViewChangeWaitsUntilAHolderThatMissedTheCommitFillsTheGap) {
   options_.replica_count = 3;
