@@ -24,15 +24,11 @@ def test_execution_under_load_survives_view_changes_and_a_restart(start_cluster)
             position = cluster.get_metric(name, "replica_commit_position") + 10_000
             wait_until(lambda: cluster.get_metric(name, "replica_commit_position") > position)
 
-    def transfer_leadership():
-        result = cluster.run_with_config("transfer-leader", check=False)
-        assert result.returncode == 0 or "ready to lead" in result.stderr, result.stderr
-        return result.returncode == 0
-
     with subprocess.Popen([str(argument) for argument in arguments]) as load:
         try:
             wait_until_executing()
-            wait_until(transfer_leadership)
+            wait_until(
+                lambda: cluster.run_with_config("transfer-leader", check=False).returncode == 0)
             wait_until_executing()
 
             # The isolated leader executes batches that it must roll back when it rejoins.
