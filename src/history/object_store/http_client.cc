@@ -1,5 +1,7 @@
 #include "history/object_store/http_client.h"
 
+#include <openssl/x509v3.h>
+
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -159,6 +161,19 @@ class PooledHttpClient final : public HttpClient {
     return {};
   }
 
+  // Otherwise the first handshake would write this cache while others read it. OpenSSL orders those
+  // accesses with atomics that ThreadSanitizer cannot see.
+  void cache_certificate_extensions() {
+    STACK_OF(X509)* certificates =
+        X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(tls_context_.native_handle()));
+    while (X509* certificate = sk_X509_pop(certificates)) {
+      X509_check_purpose(certificate, /*id=*/-1, /*ca=*/0);
+      X509_free(certificate);
+    }
+    sk_X509_free(certificates);
+    ERR_clear_error();
+  }
+
   Result<HttpResponse> send_request(const HttpRequest& request,
                                     const std::function<bool()>& should_continue) override {
     Request message;
@@ -206,6 +221,7 @@ class PooledHttpClient final : public HttpClient {
 Result<std::unique_ptr<HttpClient>> create_http_client(HttpEndpoint endpoint) {
   auto client = std::make_unique<PooledHttpClient>(std::move(endpoint));
   CIDREL_RETURN_IF_ERROR(client->load_certificates());
+  client->cache_certificate_extensions();
   return client;
 }
 
