@@ -31,25 +31,28 @@ def test_recipes_succeed_and_their_export_balances(small_cluster, tmp_path):
     text = (REPOSITORY / "docs/ledger-recipes.md").read_text()
     replies = [client.execute_command(*line.split())
                for line in re.findall(r"^LEDGER\..*", text, re.MULTILINE)]
-    assert {reply[1] for reply in replies} == {b"ok"}
-    assert [reply[2] for reply in replies[-3:]] == [
-        [b"order-7"], b"1", [[-20000, 0], [20000, 0], [-29, 0], [29, 0]]]
+    assert [reply for reply in replies if reply[1] != b"ok"] == [[10, b"hold_not_found", 1]]
+    assert [5, b"ok", 0, 1500] in replies and [8, b"ok", [b"order-7"]] in replies
+    assert replies[-1][2] == [[-20000, 0], [19200, 0], [771, 0], [29, 0]]
+    assert client.execute_command("LOG.READ", 9, 1) == [
+        [9, [b"LEDGER.EXPIRE", b"expire-1", b"1800604800", b"order-7"], [9, b"ok", b"1"]]]
     log_id = small_cluster.get_node_status("proxy-0")["log_id"]
     assert client.execute_command("LOG.INFO") == [
-        b"log_id", log_id.encode(), b"tail", 9, b"first_position", 1, b"archived_position", 0,
+        b"log_id", log_id.encode(), b"tail", 12, b"first_position", 1, b"archived_position", 0,
         b"first_deduplicated_position", 1]
 
     small_cluster.run_with_config("backup", "--to", tmp_path / "backup")
     files = export_ledger(tmp_path / "export", "--from", tmp_path / "backup", "--position", 4)
     assert files["manifest"] == [{
-        "log_id": log_id, "position": 4, "accounts": 4, "holds": 1, "counters": 1,
+        "log_id": log_id, "position": 4, "accounts": 4, "holds": 1, "counters": 2,
         "sums": [{"currency": "USD", "accounts": 4, "balance": "0", "held": "1500"}]}]
     assert files["accounts"][0] == {"account": "alice", "balance": "19000", "held": "1500",
                                     "overdraft": "5000", "frozen": False, "currency": "USD"}
     assert files["holds"] == [{"position": 3, "account": "alice", "amount": "1500",
                                "hold_id": "order-7", "expires_at": "1800604800"}]
-    assert files["counters"] == [{"counter": "daily:alice", "window": "20833", "total": "2500"}]
-    for name, position, message in ("late", 10, "last position 9"), ("export", 4, "not empty"):
+    assert files["counters"] == [{"counter": "captured:order-7", "window": "0", "total": "1000"},
+                                 {"counter": "daily:alice", "window": "20833", "total": "2500"}]
+    for name, position, message in ("late", 13, "last position 12"), ("export", 4, "not empty"):
         result = run_cidrel("export", "--from", tmp_path / "backup", "--to", tmp_path / name,
                             "--position", position, check=False)
         assert result.returncode == 1 and message in result.stderr
