@@ -12,7 +12,7 @@ on the RPC threads that also serve the tail. Against a mock store on loopback, r
 | A tail read while 40 readers wait for a silent store | Over 9 s | Answered |
 | `verify` when every second request gets 503 | Fails | Passes |
 | A frozen object | `TIMEOUT`, which clients retry | `ERR` |
-| Archiving after `accept-loss` | Stops until objects are moved by hand | Continues |
+| Archiving after `accept-loss` | Stops until objects are moved manually | Continues |
 
 ## Uploads
 

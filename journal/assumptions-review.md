@@ -61,7 +61,7 @@ and its init process crashed.
 | Sequence numbers start at 0, because no ticket is sent | OpenSSL, `ossl_statem_server13_write_transition` |
 | OpenSSL has read nothing beyond the handshake | OpenSSL, `ssl3_read_n` and the assignments of `read_ahead` |
 | The key derivation copies its input; the key log's line is erased; an absent `max_fragment_length` reads as disabled | OpenSSL, `hkdf.c`, `nss_keylog_int`, `t1_lib.c` |
-| Other TLS libraries accept the record layer | Run by hand: Java 17 with all three cipher suites, key updates in both directions and a half-close; GnuTLS with a key update; node-redis 4.5 |
+| Other TLS libraries accept the record layer | Run outside the test suite: Java 17 with all three cipher suites, key updates in both directions and a half-close; GnuTLS with a key update; node-redis 4.5 |
 | `COOP_TASKRUN` needs Linux 5.19, wakes a sleeping owner, and is safe with a peek | man; Linux, `__set_notify_signal`; liburing 2.3, `cq_ring_needs_flush` |
 | A short io_uring write means an error | Linux, `io_write`, which continues a partial write by itself |
 | `RWF_DSYNC` on a direct write uses FUA or a flush | Linux, `iomap/direct-io.c` |

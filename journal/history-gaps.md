@@ -51,7 +51,7 @@ unreachable (`MajorityCommitsAcrossAGapWhileTheLastCopyIs*`). Skipping a gap and
 - **That an unproven orphan stays on the disk.** A trim deletes it. With expired deduplication records and trimmed peers, only
   the archive has a hash that proves it (`ArchiveProvesTheLastCopyOfAnEntry`). The adoption now uses that hash, and precedes
   the report of a loss, which lets the trim pass the gap.
-- **That only damage blocks execution for `protocol.disk_stall_timeout`.** A slow checkpoint does too, and truncated the
+- **That only damage blocks execution for `protocol.disk_stall_timeout_ms`.** A slow checkpoint does too, and truncated the
   saved log (`SlowCheckpointDoesNotTruncateTheSavedLog`). Without known damage, the save now waits for the blocked entry.
 - **That the existing random faults reach a gap.** None of 200 seeds did, and seed 40297 no longer does. The first version
   of the fault `damage_only_executed_copy` led to no adoption either: the followers learned the commit point from a

@@ -62,9 +62,9 @@ The decision uses the threshold of the batch's known position, which is equal fo
 lacks IDs stores its last position in the manifest. An earlier release stored no position for such a loss, so that
 cluster counts every position that the proxy knew as affected, until its next restore.
 
-One case remains, found by reading. A cancel that is deferred twice travels in batches with different thresholds. If
+One more case was found by reading. A cancel that is deferred twice travels in batches with different thresholds. If
 `SINCE` lies between them, the last may answer `FORGOTTEN` while a delayed copy of an earlier one cancels the ID. That
-cancellation is true, so no payment is misreported.
+cancellation is true, but `FORGOTTEN` promises no effect, so since b4e7f3c3 the proxy answers `TIMEOUT` there.
 
 ## Export
 

@@ -133,7 +133,7 @@ positions only after it has recorded the range.
 
 The ranges differ between replicas: one that replays the log onto an empty disk inherits all of it. So a state transfer keeps the
 local ranges for the local prefix, and a fetched segment gets the receiver's epoch. The cost is that such a replica also refuses a
-valid older segment that is copied by hand from a peer, and fetches those entries instead. A restore clears the ranges.
+valid older segment that an operator has copied from a peer, and fetches those entries instead. A restore clears the ranges.
 
 ## Upgrades
 

@@ -15,6 +15,7 @@ backup and the archive read both kinds through one reader, and files of 0.1.0 ne
 - **The file's name has its log range**, so a start knows what the log must keep even if the file is damaged.
 - **Only at a retention limit, and only for a dense log.** A growing log fills each segment first, which costs more than a
   compressed copy (125 MB/s of filling beside 124 MB/s of log, measured). A lightly loaded log is mostly padding.
+  Release 0.4.0 dropped the first condition; see [growing-log.md](growing-log.md).
 
 ## Wrong guesses
 
@@ -76,4 +77,4 @@ further thousand flushes a second add 2 MB/s of padding. Two ways to write less 
 ## Another cluster's history
 
 An operator's copy of `history/` from another cluster passed `verify` and was served. The directory and each new segment now name
-the cluster. A history of another log under the same cluster ID is still not recognized.
+the cluster. A history of another log under the same cluster ID was recognized only [later](log-identity.md).

@@ -9,7 +9,7 @@ version 2, but neither a branch nor a hash.
 **Fix.** One rule: a segment that ends before the first branch is served only if `identity.segments` lists it. The
 replica adds each such segment that it writes, by a replay, repair, transfer or conversion.
 
-**Cost.** One more durable write for each such segment. One that is copied by hand from a peer is refused too, and
+**Cost.** One more durable write for each such segment. One that an operator has copied from a peer is refused too, and
 fetched instead.
 
 **Not covered.** Files that were mixed before the upgrade, or while the list was deleted.

@@ -1,6 +1,6 @@
 # A move at the upgrade accepted a copy without the oldest objects
 
-- **Found by:** A tester model named the lead, and the fixing model confirmed it with a unit test.
+- **Found by:** A tester model suspected it, and the fixing model confirmed it with a unit test.
 - **Symptom:** If the archive's location changed at the first start of this release, a replica accepted a copy that lacked
   the oldest objects. It then reported their entries as lost.
 - **Cause:** For bounds of an earlier release, the check began at the copy's own oldest object.

@@ -12,3 +12,4 @@
   With 16 seeds, no readiness check failed. Three failed the bound of 125 entries, which is the lag that the limit aims
   at: it swings between about 90 and 140.
 - **Tried without success:** A bound of 350 ms, with which all eight seeds abandoned the limit.
+- **Later:** Release 0.4.0 removed that limit; see [catch-up.md](../catch-up.md#the-throttles).

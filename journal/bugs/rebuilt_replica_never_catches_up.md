@@ -17,3 +17,4 @@
   limit. They also bound its duration, and the rate that clients keep meanwhile.
 - **Failed attempt:** With a bound in bytes alone, a replica that had caught up still seemed to lag. Its rate was then
   that of the log, and each limit led to a lower one.
+- **Later:** Release 0.4.0 removed that limit; see [catch-up.md](../catch-up.md#the-throttles).

@@ -1,6 +1,6 @@
 # A restore from a follower gave acknowledged writes other replies
 
-- **Found by:** A tester model named the lead, and the fixing model confirmed it.
+- **Found by:** A tester model suspected it, and the fixing model confirmed it.
 - **Symptom:** A follower received the batches of one proxy only. A restore from its directory lacked an acknowledged
   credit, and gave 20 acknowledged debits the status `insufficient_funds`, with only the usual warning.
 - **Cause:** The restore executed every unsynced entry, although a follower outside the fast quorum may have missed some.

@@ -17,3 +17,4 @@
 - **Test:** `OldDiskScenario.SlowerPeerExposesARollbackAcrossAReboot` and `CopyWithoutItsOriginFileIsDetected`.
   `test_old_disks.py::test_rollback_in_place_across_a_reboot_loses_no_write` was the expected failure of that case.
 - **Tried without success:** Nothing.
+- **Later:** Release 0.4.0 closed the remaining case with [unconfirmed disks](../rebooted-disks.md).

@@ -1,6 +1,6 @@
 # Reads of trimmed positions stalled after two replicas became unreachable
 
-- **Found by:** A tester model named the lead, and the fixing model confirmed it.
+- **Found by:** A tester model suspected it, and the fixing model confirmed it.
 - **Symptom:** 12 clients read trimmed positions while two of five replicas were paused or cut off. Reads took 4.2 to 4.5 s,
   and got `TIMEOUT` if the proxy had to relay. One client alone waited 1.5 s at most.
 - **Cause:** `TRIMMED` needs a denial from every live replica, so each read called the unreachable ones. Those calls
