@@ -5,6 +5,8 @@
 #include <map>
 #include <utility>
 
+#include "os/descriptor.h"
+
 namespace cidrel {
 namespace {
 
@@ -19,6 +21,9 @@ class UringWriteQueue final : public DurableWriteQueue {
       take_completion();
     }
     watcher_.unwatch(ring_.ring_fd);
+    // liburing would close it without libc. ThreadSanitizer would miss that, and report the next
+    // use of the number by another thread as a race.
+    const Descriptor descriptor(std::exchange(ring_.ring_fd, -1));
     io_uring_queue_exit(&ring_);
   }
 
