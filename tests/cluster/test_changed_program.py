@@ -55,7 +55,6 @@ def test_changed_program_refuses_writes_without_execution_hashes(
     cluster.start("--replicas", 1, "--proxies", 1)
     assert cluster.connect_client().execute_command(*SET_COMMAND) == [1, b"ok"]
     assert cluster.connect_client().execute_command(*CAS_COMMAND) == [2, b"not_found"]
-    cluster.run_with_config("backup", "--to", tmp_path / "backup")
     cluster.kill_nodes("replica-0", "proxy-0")
     remove_execution_hashes(cluster)
     expected_error = f"was logged by program {get_fingerprint(original_program)}"
@@ -69,16 +68,22 @@ def test_changed_program_refuses_writes_without_execution_hashes(
     target.stop()
     copy_key(cluster.directory / "secrets/request-id.key", target)
     arguments = ("restore", "--name", "replica-0", "--position", 1, "--from")
-    for source in (cluster.get_data_directory("replica-0"), tmp_path / "backup"):
+
+    def check_restore_is_refused(source):
         shutil.rmtree(target.directory / "data", ignore_errors=True)
         result = target.run_with_config(*arguments, source, check=False)
         assert result.returncode == 1 and expected_error in result.stderr
+
+    check_restore_is_refused(cluster.get_data_directory("replica-0"))
+    # A backup starts a checkpoint, after which the replica above would have had nothing to execute.
+    cluster.start()
+    cluster.run_with_config("backup", "--to", tmp_path / "backup")
+    check_restore_is_refused(tmp_path / "backup")
     target.command = (original_program,)
     target.run_with_config(*arguments, tmp_path / "backup")
     target.start()
     assert target.connect_client().execute_command("KV.GET", "color") == [1, b"ok", b"red"]
 
-    cluster.start()
     assert cluster.connect_client().execute_command(*CAS_COMMAND) == [2, b"not_found"]
     assert cluster.connect_client().execute_command("KV.GET", "color") == [2, b"ok", b"red"]
 

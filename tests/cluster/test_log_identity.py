@@ -199,6 +199,7 @@ def test_blocked_read_skips_no_write_after_a_rewind(start_cluster):
     connection = redis.Connection(port=cluster.get_client_port(), host="127.0.0.1",
                                   socket_timeout=60)
     connection.send_command("LOG.READ", 201, 10, "BLOCK", 0)
+    wait_until(lambda: cluster.get_metric("proxy-0", "proxy_blocked_readers") == 1)
     rewind_and_append(cluster)
     with pytest.raises(redis.ConnectionError):
         connection.read_response()
