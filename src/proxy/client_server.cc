@@ -240,7 +240,6 @@ void ClientServer::start_queued_handshakes() {
     entry = std::prev(entry == queued_handshakes_.begin() ? queued_handshakes_.end() : entry);
     last_handshake_host_ = entry->first.first;
     Client* client = entry->second;
-    client->queue_number = 0;
     queued_handshakes_.erase(entry);
     if (handshakes_.size() >= max_handshake_count_) {
       ++evicted_handshake_count_;
@@ -252,7 +251,8 @@ void ClientServer::start_queued_handshakes() {
       }
       close_client(clients_.get_object(handshakes_.begin()->second));
     }
-    client->handshake_number = ++last_handshake_number_;
+    // The order of arrival decides, or the backlog would evict the client that has overtaken it.
+    client->handshake_number = std::exchange(client->queue_number, 0);
     handshakes_[client->handshake_number] = client->descriptor;
     start_handshake_task(*client);
   }

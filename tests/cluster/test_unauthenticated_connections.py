@@ -1,6 +1,7 @@
 """Connections without a login exhaust neither the memory nor the descriptors of a node."""
 
 import contextlib
+import signal
 import socket
 import ssl
 
@@ -32,6 +33,36 @@ def test_stalled_tls_handshakes_stay_within_the_buffer_limit(start_cluster, tmp_
         assert read_peak_resident_bytes(cluster.get_pid("proxy-0")) - initial_bytes < limit_bytes
         assert cluster.get_metric("proxy-0", "proxy_evicted_tls_handshakes_total") > 0
     wait_until(lambda: cluster.get_metric("proxy-0", "proxy_tls_handshakes") == 0)
+
+
+def test_queued_tls_handshakes_do_not_evict_a_newer_one(start_cluster, tmp_path):
+    stalled_count, max_handshake_count = 400, 64
+    cluster = start_tls_cluster(start_cluster, tmp_path,
+                                "--set", f"proxy.max_client_buffer_bytes={8 << 20}")
+    address = ("127.0.0.1", cluster.get_client_port())
+    with contextlib.ExitStack() as stack:
+        cluster.signal_node("proxy-0", signal.SIGSTOP)
+        for _ in range(stalled_count):
+            stack.enter_context(socket.create_connection(address)).sendall(TRUNCATED_CLIENT_HELLO)
+        connection = stack.enter_context(socket.create_connection(address, 60))
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        session = create_client_context(tmp_path).wrap_bio(incoming, outgoing,
+                                                           server_hostname="localhost")
+        with pytest.raises(ssl.SSLWantReadError):
+            session.do_handshake()
+        connection.sendall(outgoing.read())
+        cluster.signal_node("proxy-0", signal.SIGCONT)
+        wait_until(lambda: cluster.get_metric("proxy-0", "proxy_evicted_tls_handshakes_total")
+                   == stalled_count + 1 - max_handshake_count)
+
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                session.write(b"PING\r\n")
+                break
+            assert incoming.write(connection.recv(65536)) > 0
+        connection.sendall(outgoing.read())
+        assert incoming.write(connection.recv(65536)) > 0, "the proxy has closed the connection"
+        assert session.read() == b"+PONG\r\n"
 
 
 @pytest.mark.parametrize("version", ["TLSv1_2", "TLSv1_3"])
