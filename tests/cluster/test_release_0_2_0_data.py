@@ -119,8 +119,13 @@ def test_entries_of_an_earlier_restore_are_not_served(start_cluster, tmp_path, h
     assert "missing from the archive" in str(wait_until(read_final_answer))
     assert client.execute_command("LOG.READ", 601, 1)[0][1][1] == b"credit-601"
     log_id = cluster.get_node_status("replica-0")["log_id"]
-    assert "--absent 1-600`" in run_cidrel("verify", "--archive-of", cluster.config_path,
-                                           "--log-id", log_id, check=False).stderr
+
+    def verify_archive():
+        return run_cidrel("verify", "--archive-of", cluster.config_path, "--log-id", log_id,
+                          check=False)
+
+    # The replica records the renewed log's fork in the archive in the background.
+    wait_until(lambda: "has no entries" not in verify_archive().stderr)
+    assert "--absent 1-600`" in verify_archive().stderr
     cluster.run_with_config("declare-archive", "--log-id", log_id, "--absent", "1-600")
-    wait_until(lambda: "positions 601 to 1550" in run_cidrel(
-        "verify", "--archive-of", cluster.config_path, "--log-id", log_id, check=False).stdout)
+    wait_until(lambda: "positions 601 to 1550" in verify_archive().stdout)
