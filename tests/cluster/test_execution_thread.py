@@ -1,9 +1,14 @@
 """Execution on its own thread under heavy load. ThreadSanitizer sees it here."""
 
+import re
 import signal
 import subprocess
 
 from harness import BINARY, wait_until
+
+TRANSFER_REFUSAL = re.compile(
+    r"error: .*(ready to lead|is not the leader|no reachable replica is the leader"
+    r"|the view change ended with).*\n")
 
 
 def test_execution_under_load_survives_view_changes_and_a_restart(start_cluster):
@@ -24,11 +29,17 @@ def test_execution_under_load_survives_view_changes_and_a_restart(start_cluster)
             position = cluster.get_metric(name, "replica_commit_position") + 10_000
             wait_until(lambda: cluster.get_metric(name, "replica_commit_position") > position)
 
+    def transfer_leadership():
+        """Under saturation, the command may find no ready follower, or meet a view change."""
+        result = cluster.run_with_config("transfer-leader", check=False)
+        assert result.returncode == 0 or (
+            result.returncode == 1 and TRANSFER_REFUSAL.fullmatch(result.stderr)), result
+        return result.returncode == 0
+
     with subprocess.Popen([str(argument) for argument in arguments]) as load:
         try:
             wait_until_executing()
-            wait_until(
-                lambda: cluster.run_with_config("transfer-leader", check=False).returncode == 0)
+            wait_until(transfer_leadership)
             wait_until_executing()
 
             # The isolated leader executes batches that it must roll back when it rejoins.
