@@ -124,7 +124,11 @@ class Cluster:
                 raise RuntimeError(f"{exited} exited without an injected cause")
             return all(node.get("ready") for node in self.get_status().values())
 
-        wait_until(is_ready, "readiness of all nodes")
+        try:
+            wait_until(is_ready, "readiness of all nodes")
+        except TimeoutError as error:
+            reasons = {name: node["reason"] for name, node in self.get_status().items()}
+            raise TimeoutError(f"{error}: {reasons}") from error
 
     def wait_until_committed(self, position: int) -> None:
         wait_until(lambda: all(node.get("commit_position", -1) >= position
