@@ -2,9 +2,11 @@ cmake_minimum_required(VERSION 3.25)
 project(cidrel VERSION 0.4.0 LANGUAGES CXX)
 
 option(CIDREL_BUILD_TESTS "Build the tests and the benchmarks" ON)
-# It cuts the build time, but changes inlining, so only the sanitizer presets turn it on
-# (journal/build-time.md).
+# It cuts the time of a full build. It is off because it changes inlining. Turn it on where the
+# binary's speed does not matter, as the sanitizer presets do. See journal/build-time.md.
 option(CIDREL_UNITY_BUILD "Compile several sources in each translation unit" OFF)
+# Sanitizers find memory errors and races. They are off because they slow the binary. The presets
+# asan and tsan turn them on for tests. See journal/build-time.md.
 set(CIDREL_SANITIZERS "" CACHE STRING "Value for -fsanitize=, or empty")
 
 include(cmake/Toolchain.cmake)

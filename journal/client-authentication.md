@@ -30,3 +30,11 @@ from 16% to 38% of the thread's samples. The latency comparison was useless on t
 was 746 and 471 us in plaintext, and 532 and 1,786 us with TLS. To repeat it, run
 `cidrel bench --profile peak` with and without `--set proxy.tls_certificate_file=CRT
 --set proxy.tls_key_file=KEY --tls-ca CRT`. Kernel TLS was not tried.
+
+## Switches that remove a guard
+
+A node refuses three exposures beyond loopback: clients without a login, clients without TLS, and an `http://` archive. Each
+would work without any symptom, so a warning would not be noticed. A private network, a tunnel or a service mesh can make
+each one safe, which a node cannot detect. So each has a switch of its own: `proxy.allow_unauthenticated_clients`,
+`proxy.allow_plaintext_clients` and `log.allow_plaintext_archive`. The last came in 0.4.0, since an archive exposes the same
+log as a client connection does. The second saves the cost in [client-tls.md](client-tls.md); the others were not measured.

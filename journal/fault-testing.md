@@ -9,6 +9,8 @@ The simulator has no sockets, threads, signals or real files, and its sizes are 
   few lines of the schedule. The runner also demands progress *during* the faults whenever a majority
   is connected; that check found two of the bugs below.
 - **The nodes are the runner's children**, so an exit by itself, or with a wrong status, is a failure.
+- **The nodes inject clock and network faults themselves**, so a test needs no root. That takes `enable_faults`, which is off
+  by default, because one `cidrel fault` command can then stop a cluster.
 - **A replica must not call its disk incomplete** unless the runner changed that disk.
 - A seed fixes each round's draws, but not the timing or the leader. That was enough: seed 100 failed
   in round 243 on two different builds.

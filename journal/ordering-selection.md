@@ -53,6 +53,8 @@ the forced modes under `disk` durability on one machine, nor in the other profil
 `late-batches` moved 5% of the deadlines 200 us earlier. The margin rose to absorb that, and only 1.6% were
 late. The injection now sets the deadline 200 us before the send, which makes 5.1% late. A batch that is
 later than the largest margin no longer raises the margin, since no margin would have saved it.
+That injection is `protocol.injected_late_percent`. `protocol.fixed_hold_us` replaces the estimated delay and the margin with
+a constant, for experiments; no comparison with the adaptive hold is recorded here.
 
 Each such batch also made every follower ask for prompt syncs, although the leader's restamp was about to
 arrive. A follower now waits one round trip for it. That change alone took the p50 from 414 to 307 us, which

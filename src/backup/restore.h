@@ -22,8 +22,12 @@ struct RestoreSource {
   Status oldest_object_status;  // See ArchivedLog.
   // See ArchivedLog. If it is empty, only the replay finds a gap in `archive`.
   std::function<Result<std::optional<Position>>(PositionRange)> find_missing_position;
-  // See plan_restore() for these two.
+  // Restores writes that no source proves committed, which may include acknowledged ones. It is off
+  // because a later leader may have dropped or reordered them. Turn it on if the cluster is gone,
+  // and reconcile the reported writes. See journal/unconfirmed-writes.md.
   bool accepts_unconfirmed_writes = false;
+  // Restores a state whose request IDs are partly lost. It is off because a retry of such an ID
+  // executes again. Turn it on if no source has them. See journal/request-id-loss.md.
   bool discards_lost_request_ids = false;
   // Gets each unconfirmed write through `position`, whether or not it is accepted. It may be empty.
   std::function<void(Position, ByteView request_id)> report_unconfirmed_write;

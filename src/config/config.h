@@ -54,6 +54,8 @@ struct Config {
 
   std::string cluster_id;
   Durability durability = Durability::kDisk;
+  // Lets `cidrel fault` inject clock and network faults without root. It is off because one such
+  // command can stop the cluster. Turn it on in test clusters. See journal/fault-testing.md.
   bool enable_faults = false;
   std::string key_ring_file = "secrets/cluster.keys";
   std::string proxy_key_ring_file = "secrets/proxy.keys";

@@ -20,10 +20,19 @@ struct ProxyOptions {
   Duration max_batch_spacing = 5ms;
   uint64_t logged_program = 0;  // Not in the file: ProgramIdentity::get_logged_program().
 
+  // TLS encrypts the clients' traffic, and the client CA admits only holders of its certificates.
+  // Both are off because they need the operator's files, and TLS adds 20 to 90 us to the median.
+  // Set them for a client address beyond loopback. See journal/client-tls.md.
   std::string tls_certificate_file;
   std::string tls_key_file;
   std::string tls_client_ca_file;
+  // Lets a proxy serve beyond loopback without users or client certificates. It is off because
+  // whoever reaches the port can then write. Turn it on only if the network admits trusted clients
+  // alone. See journal/client-authentication.md.
   bool allow_unauthenticated_clients = false;
+  // Lets a proxy serve beyond loopback without TLS. It is off because passwords and commands are
+  // then readable on the network. Turn it on only if a tunnel or a service mesh encrypts that path.
+  // See journal/client-authentication.md.
   bool allow_plaintext_clients = false;
 
   void visit_options(OptionVisitor& visitor);

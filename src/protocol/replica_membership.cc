@@ -81,9 +81,11 @@ void Replica::answer_learner(PeerId learner, const LearnerRequest& request) {
   // An empty disk may have the ID that `cidrel format` drew.
   if (context_.state != ReplicaState::kNormal && context_.log.get_last_index() == LogIndex{})
     return;
+  // A voter in a minority stays normal, but its log says nothing about the cluster's progress.
+  const bool has_leader = context_.state == ReplicaState::kNormal && !leadership_.suspects_leader();
   context_.outbox.send(learner,
                        LearnerReply{.request = request,
-                                    .is_normal = context_.state == ReplicaState::kNormal,
+                                    .is_normal = has_leader,
                                     .is_leading = leader_.has_value(),
                                     .lineage = lineage,
                                     .commit_view = context_.get_commit_view(),

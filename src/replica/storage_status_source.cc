@@ -80,13 +80,13 @@ std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
   if (std::string damage = node_.get_application().describe_damage(); !damage.empty())
     return damage;
   if (const uint64_t count = count_entries_to_copy(node_.get_history()); count > 0) {
-    return fmt::format("the replica votes, but has yet to copy {} log entries from its peers{}",
-                       count, format_remaining_time(node_.get_history().estimate_backfill_time()));
+    return fmt::format("the replica has yet to copy {} older log entries from its peers{}", count,
+                       format_remaining_time(node_.get_history().estimate_backfill_time()));
   }
   // Otherwise a rolling restart could leave no replica that can execute.
   if (!node_.get_application().is_state_loaded()) {
     const std::string& progress = node_.get_application().describe_load();
-    return "the replica votes, but is still loading its state or its deduplication index" +
+    return "the replica is still loading its state or its deduplication index" +
            (progress.empty() ? "" : ": " + progress);
   }
   return std::nullopt;

@@ -242,15 +242,19 @@ std::vector<ReplicaIndex> ReplicaMonitor::list_read_sources(MonotonicTime now,
 
 std::string ReplicaMonitor::describe_replicas(MonotonicTime now) const {
   uint32_t alive_count = 0;
+  uint32_t electing_count = 0;
   uint32_t recovering_count = 0;
   for_each_replica(quorums_.get_all_replicas(), [&](ReplicaIndex replica) {
     if (!is_alive(now, replica)) return;
     ++alive_count;
     const ReplicaState state = replicas_[replica].state;
+    electing_count += state == ReplicaState::kViewChange;
     recovering_count += state != ReplicaState::kNormal && state != ReplicaState::kViewChange;
   });
   std::string text = fmt::format("{} of {} replicas answer, and a commit needs {}", alive_count,
                                  quorums_.get_replica_count(), quorums_.get_majority());
+  if (electing_count > 0)
+    text += fmt::format("; {} of those that answer are in a view change", electing_count);
   if (recovering_count > 0) {
     text += fmt::format(
         "; {} of those that answer cannot vote until their disks are complete and confirmed",

@@ -16,7 +16,7 @@ struct LearnerRequest {
 // The fields are those of Heartbeat.
 struct LearnerReply {
   LearnerRequest request;
-  bool is_normal = false;
+  bool is_normal = false;  // False too while the voter suspects its leader.
   bool is_leading = false;
   LogLineage lineage;
   View commit_view;

@@ -20,8 +20,14 @@ inline constexpr size_t kMaxForwardedBytes = 8192;
 // Settings shared by replicas and proxies.
 struct ProtocolOptions {
   Ordering ordering = Ordering::kAuto;
+  // A fixed hold makes deadlines independent of the delay estimates. It is off because those follow
+  // the network, while a wrong constant delays every batch or makes it late. Set it to measure the
+  // effect of one hold. See journal/ordering-selection.md.
   Duration fixed_release_delay = 0us;
   uint64_t forwarding_datagram_rate = 20000;
+  // A longer interval saves datagrams, and delays each batch. It is off because no constant was
+  // consistently faster than the interval that follows the commit latency. Set it to compare
+  // intervals on another network. See journal/zone-relays.md.
   Duration fixed_relay_interval = 0us;
   // Saves a third of the bytes between zones. It is off because the extra hop lengthens every hold.
   // Turn it on where that traffic is billed or scarce. See journal/zone-relays.md.
@@ -39,6 +45,8 @@ struct ProtocolOptions {
   Duration disk_stall_timeout = 500ms;
   uint64_t max_uncommitted_bytes = uint64_t{128} << 20;
   uint64_t log_memory_bytes = uint64_t{128} << 20;
+  // Exercises the path of late batches, which clock errors alone do not reach. It is off because it
+  // only adds latency. Set it in benchmarks and tests. See journal/ordering-selection.md.
   uint64_t injected_late_percent = 0;
   uint64_t max_in_flight_bytes = uint64_t{1} << 20;
 

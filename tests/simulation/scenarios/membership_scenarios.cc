@@ -66,6 +66,19 @@ TEST_P(MembershipScenario, LearnersCompleteNoQuorum) {
   EXPECT_EQ(get_replica(3).get_status().commit_position, Position{3});
 }
 
+TEST_P(MembershipScenario, LearnerIsNotReadyWhileItsOnlySourceHasNoWorkingLeader) {
+  start_with_learners(1);
+  const auto is_learner_ready = [&] { return get_replica(3).get_status().reason.empty(); };
+  for (const HostIndex source : {0, 1, 2}) {
+    wait_until("the learner to be ready", is_learner_ready);
+    get_network().isolate_hosts(get_replica_mask(source, 3));
+    world_.run_for(3s);
+    EXPECT_FALSE(is_learner_ready()) << "source " << source;
+    cluster_->heal();
+    wait_for_convergence();
+  }
+}
+
 TEST_P(MembershipScenario, SealThatOnlyItsLeaderHoldsChangesNothing) {
   start_with_learners(3);
   const uint32_t generation = get_generation_of(0);

@@ -69,6 +69,14 @@ TEST_F(RollbackDetectorTest, MajorityThatServesALowerViewIsRefusedForCommandsAnd
   EXPECT_THAT(submitter_.list_read_sources(), testing::IsEmpty());
 }
 
+TEST_F(RollbackDetectorTest, ViewChangeIsNamedAsTheCauseOfAMissingQuorum) {
+  deliver_replies({1, 2, 3, 4}, kNewView + 1, new_probe_time_, ReplicaState::kViewChange);
+  ASSERT_FALSE(submitter_.has_quorum());
+  EXPECT_THAT(submitter_.describe_unavailability(),
+              testing::HasSubstr("5 of 5 replicas answer, and a commit needs 3; 4 of those that "
+                                 "answer are in a view change"));
+}
+
 TEST_F(RollbackDetectorTest, DelayedRepliesOfALowerViewAreIgnored) {
   deliver_replies({0, 1, 2, 3, 4}, kOldView, old_probe_time_);
   EXPECT_FALSE(is_log_refused());
