@@ -8,7 +8,7 @@ install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY packaging/sysctl/ DESTINATION lib/sysctl.d)
 install(DIRECTORY packaging/monitoring DESTINATION share/cidrel)
 install(DIRECTORY docs DESTINATION share/doc/cidrel)
-install(FILES CHANGELOG.md DESTINATION share/doc/cidrel)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/cidrel)
 
 # Appends `target` and the project's libraries that it links to the list `installed_libraries`.
 function(cidrel_collect_libraries target)
