@@ -149,7 +149,7 @@ Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const Store
   CIDREL_ASSIGN_OR_RETURN(const StoredWal wal, source.replay_wal(file_system, manifest));
   CIDREL_ASSIGN_OR_RETURN(
       const auto stored_log,
-      SegmentedLog::open(file_system, join_path(source.directory, kWalDirectoryName)));
+      SegmentedLog::open_offline(file_system, join_path(source.directory, kWalDirectoryName)));
   CIDREL_RETURN_IF_ERROR(copy_state_hash_log(file_system, source.directory, target.directory));
   bool is_readable = false;
   LogSuffix suffix{.commit_point = wal.commit_point, .source_directory = source.directory};

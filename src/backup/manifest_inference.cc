@@ -38,7 +38,7 @@ Result<RemainingLog> read_remaining_log(FileSystem& file_system, const StoredSta
   const std::string directory = join_path(source.directory, kWalDirectoryName);
   ChunkFinder chunks;
   CIDREL_RETURN_IF_ERROR(source.visit_wal_records(file_system, chunks));
-  CIDREL_ASSIGN_OR_RETURN(const auto log, SegmentedLog::open(file_system, directory));
+  CIDREL_ASSIGN_OR_RETURN(const auto log, SegmentedLog::open_offline(file_system, directory));
   LogIndex first{std::max(chunks.first_index.value, kMaxSealedEntryCount + 1) -
                  kMaxSealedEntryCount};
   for (LogIndex last = chunks.last_index; first < last;) {

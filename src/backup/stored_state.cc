@@ -107,8 +107,9 @@ Result<HistorySource> StoredState::open_history(FileSystem& file_system,
   if (const Result<Manifest> manifest = read_manifest(file_system, get_checkpoint_directory())) {
     CIDREL_RETURN_IF_ERROR(check_history_origin(file_system, directory, *manifest));
   }
-  CIDREL_ASSIGN_OR_RETURN(const auto log,
-                          SegmentedLog::open(file_system, join_path(directory, kWalDirectoryName)));
+  CIDREL_ASSIGN_OR_RETURN(
+      const auto log,
+      SegmentedLog::open_offline(file_system, join_path(directory, kWalDirectoryName)));
   CIDREL_ASSIGN_OR_RETURN(const LogPrefix prefix, read_log_prefix(file_system));
   CIDREL_ASSIGN_OR_RETURN(const SegmentChecksums untagged,
                           read_untagged_segments(file_system, directory));

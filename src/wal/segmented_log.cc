@@ -16,6 +16,8 @@ constexpr uint64_t kMaxSearchTolerance = 16;
 constexpr uint64_t kPageBytesPerToleratedBlock = 16 * kWalBlockBytes;
 // A page of a sparse log ends early, after this many times its size in blocks.
 constexpr uint64_t kMaxReadAmplification = 8;
+// A probe cannot tell unwritten blocks from damaged ones, so it reads to the end of their segment.
+constexpr uint64_t kBlocksPerEndProbe = 64;
 
 uint64_t choose_blocks_per_read(uint64_t tolerance) { return 2 + 4 * tolerance; }
 
@@ -54,7 +56,20 @@ Result<std::shared_ptr<SegmentedLog>> SegmentedLog::open(FileSystem& file_system
   return log;
 }
 
+Result<std::shared_ptr<SegmentedLog>> SegmentedLog::open_offline(FileSystem& file_system,
+                                                                 const std::string& directory) {
+  CIDREL_ASSIGN_OR_RETURN(auto log, open(file_system, directory));
+  log->is_offline_ = true;
+  const auto last = log->find_last_block([](const auto&) { return true; }, 0, kBlocksPerEndProbe);
+  // An unreadable file fails only the reads that need it.
+  if (!last) return log;
+  log->end_block_ = *last ? (*last)->number + 1 : 0;
+  if (*last) log->flushed_bookmark_ = (*last)->header.bookmark;
+  return log;
+}
+
 void SegmentedLog::attach_writer(uint64_t blocks_per_segment, BlockNumber end_block) {
+  CIDREL_ASSERT(!is_offline_, "the log in {} was opened by open_offline()", directory_);
   blocks_per_segment_ = blocks_per_segment;
   immutable_end_block_ = end_block_ = end_block;
 }
@@ -112,15 +127,16 @@ Result<std::optional<SegmentedLog::LocatedHeader>> SegmentedLog::probe_blocks(
     if (!header) continue;
     const std::lock_guard lock(cache_mutex_);
     if (probe_cache_.size() == kMaxCachedProbes) probe_cache_.clear();
-    if (number < immutable_end_block) probe_cache_[first_block] = {number, *header};
+    if (number < immutable_end_block || is_offline_) probe_cache_[first_block] = {number, *header};
     return LocatedHeader{number, *header};
   }
   return std::nullopt;
 }
 
 Result<std::optional<SegmentedLog::LocatedHeader>> SegmentedLog::find_last_block(
-    const std::function<bool(const WalBlockHeader&)>& is_before, uint64_t tolerance) const {
-  WalBlockReader reader = create_reader(1);
+    const std::function<bool(const WalBlockHeader&)>& is_before, uint64_t tolerance,
+    uint64_t blocks_per_read) const {
+  WalBlockReader reader = create_reader(blocks_per_read);
   std::optional<LocatedHeader> found;
   for (BlockNumber low = get_first_block(), high = end_block_;
        low + (found ? tolerance : 0) < high;) {

@@ -21,6 +21,10 @@ class SegmentedLog final : public StoredLog {
   // to SegmentedWal::open().
   static Result<std::shared_ptr<SegmentedLog>> open(FileSystem& file_system,
                                                     const std::string& directory);
+  // For a log without a writer. It finds the end once, so that no read searches the unused
+  // segments.
+  static Result<std::shared_ptr<SegmentedLog>> open_offline(FileSystem& file_system,
+                                                            const std::string& directory);
 
   Result<LogPage> read_page(LogIndex first_index, LogIndex last_index,
                             size_t max_bytes) const override;
@@ -59,7 +63,8 @@ class SegmentedLog final : public StoredLog {
   // Returns the last intact block whose header `is_before` accepts. It must accept a prefix. The
   // result may be up to `tolerance` blocks too early.
   Result<std::optional<LocatedHeader>> find_last_block(
-      const std::function<bool(const WalBlockHeader&)>& is_before, uint64_t tolerance) const;
+      const std::function<bool(const WalBlockHeader&)>& is_before, uint64_t tolerance,
+      uint64_t blocks_per_read = 1) const;
   // Returns a block at or before the start of the record, or nothing if that has been trimmed.
   Result<std::optional<LocatedHeader>> find_record(WalSequence sequence, uint64_t tolerance) const;
   // Returns the greatest bookmark before `end`, or 0.
@@ -79,6 +84,7 @@ class SegmentedLog final : public StoredLog {
   std::atomic<uint64_t> first_unsealed_segment_ = 1;
   std::atomic<BlockNumber> end_block_ = 0;
   std::atomic<BlockNumber> immutable_end_block_ = 0;
+  bool is_offline_ = false;
   mutable std::mutex bookmark_mutex_;
   Bookmark flushed_bookmark_;  // 0 until the first flush.
   std::atomic<uint64_t> flushed_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include "disk/file_util.h"
 #include "disk/posix_file_system.h"
 #include "protocol/log/wal_replay.h"
+#include "support/metric_table.h"
 #include "unit/wal/wal_harness.h"
 
 namespace cidrel {
@@ -130,9 +131,37 @@ TEST_F(SegmentedLogTest, ReadsEveryEntryOfSealedAndOpenSegments) {
   disk.lose_power();
   restart_replica();
   EXPECT_EQ(read_entries(1, 800), 0);
-  stored_ = *SegmentedLog::open(disk, "/wal");
+  stored_ = *SegmentedLog::open_offline(disk, "/wal");
   EXPECT_EQ(read_entries(1, 800, 1 << 20), 0);
   EXPECT_EQ(read_entries(801, 801), ENOENT);
+}
+
+TEST_F(SegmentedLogTest, OfflineReadsDoNotSearchTheUnwrittenBlocks) {
+  options.segment_bytes = 4 << 20;
+  options.prefills_segments = false;
+  log_.reset();
+  wal.reset();
+  disk.wipe();
+  restart_replica();
+  // The first two segments are always prefilled.
+  constexpr uint64_t kEntryCount = 24'000;
+  commit_entries(kEntryCount);
+  ASSERT_GT(stored_->get_flushed_bytes(), 2 * options.segment_bytes);
+
+  const auto count_requests = [&] {
+    double request_count = 0;
+    for (const auto& [name, value] : collect_metric_table(disk.get_io_scheduler())) {
+      if (name.starts_with("io_requests_total")) request_count += value;
+    }
+    return request_count;
+  };
+  const double initial_request_count = count_requests();
+  stored_ = *SegmentedLog::open_offline(disk, "/wal");
+  for (uint64_t number = kEntryCount - 99; number <= kEntryCount; ++number)
+    ASSERT_EQ(read_entries(number, number), 0);
+  EXPECT_LT(count_requests() - initial_request_count, 1000);
+  EXPECT_EQ(read_entries(kEntryCount + 1, kEntryCount + 1), ENOENT);
+  EXPECT_EQ(read_entries(1, kEntryCount), 0);
 }
 
 TEST_F(SegmentedLogTest, OneReadSpansCompressedAndPlainEntries) {
