@@ -62,11 +62,17 @@ unreachable (`MajorityCommitsAcrossAGapWhileTheLastCopyIs*`). Skipping a gap and
   1465 at 9a98dff got `ERR` for an entry that was readable later. A distinct error for each such state would have left the
   exponential search for a gap's end, which skips a peer's short segment. Instead, each replica publishes the ranges on which its
   own repair has failed (`history.absence`), and a loss is their intersection (`SkippedRangeTest`).
+- **That an orphan is adopted only where no committed copy exists.** It is adopted after any failed repair. In seed 294 at
+  0e8a853e the archive was unmounted for 115 ms, and the orphan had another attempt of one request, 8.4 ms earlier. The archiver's
+  comparison then failed for good, and so did the backfill, which trims only compared segments. An adopted entry now gets its
+  archived time, and the adoption waits during an outage (`OrphanTimeTest`). Adopting only the archive's gaps was not built: it
+  changes which ranges a replica reports as absent. Nor was a comparison without times, which would leave replicas with different ones.
 
 ## Limits
 
 - If the position after an orphan is on no replica and not in the archive, and its record has expired, the orphan is not
   proven. A majority has then lost that position.
 - The request hash does not cover an entry's time. If a follower's unsynced log has another attempt of the same request at
-  the same position and in the same view, the adopted entry has that attempt's time.
+  the same position and in the same view, the adopted entry has that attempt's time, unless it is archived. If an unreachable
+  peer has the committed entry and archives it later, one of the two replicas reports a conflict with the archive.
 - A replica whose own checkpoint is damaged beyond a rebuild cannot execute its log, and so cannot save it.

@@ -148,9 +148,11 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
   CIDREL_ASSIGN_OR_RETURN(
       const SegmentInfo copy,
       copy_to_segment(
-          [&](const HistoryReadRequest& request) {
-            Result<HistoryPage> page = source(request);
-            if (page) page->branches = branches;
+          [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
+            CIDREL_ASSIGN_OR_RETURN(HistoryPage page, source(request));
+            page.branches = branches;
+            if (orphan.is_uncommitted && archive_source_)
+              CIDREL_RETURN_IF_ERROR(copy_archived_times(request.from, page));
             return page;
           },
           {range.first, match->position}, catalog_.get_file_system(), catalog_.get_directory(),
@@ -161,6 +163,40 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
   return copy;
 }
 
+Result<HistoryPage> OrphanStore::read_archive(const HistoryReadRequest& request) const {
+  Result<HistoryPage> page = archive_source_(request);
+  if (page) return page;
+  const Error& error = page.get_error();
+  if (error.error_number == kUnavailableObjectError || indicates_absent_entry(error))
+    return HistoryPage();
+  return Error{error.message, EAGAIN};
+}
+
+Status OrphanStore::copy_archived_times(Position first_position, HistoryPage& page) const {
+  std::vector<HistoryEntry> entries(page.entry_count);
+  ByteReader reader(page.entries);
+  for (HistoryEntry& entry : entries) {
+    if (!reader.read(entry)) return Error{"an orphan has a malformed entry", EBADMSG};
+  }
+  const auto is_absent = [this](Position position) {
+    const Result<HistoryPage> archived = read_archive({position, 1});
+    return archived && archived->entry_count == 0;
+  };
+  for (PositionRange range{first_position, first_position + page.entry_count - 1};
+       range.get_count() > 0;) {
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage archived,
+                            read_archive({range.first, static_cast<uint32_t>(range.get_count())}));
+    if (archived.entry_count == 0) range.first = find_range_end(range, is_absent);
+    ByteReader archived_reader(archived.entries);
+    for (HistoryEntry entry; range.get_count() > 0 && archived_reader.read(entry); ++range.first)
+      entries[range.first - first_position].wall_time_us = entry.wall_time_us;
+  }
+  Bytes encoded_entries;
+  for (const HistoryEntry& entry : entries) encoded_entries += encode_values(entry);
+  page.entries = std::move(encoded_entries);
+  return {};
+}
+
 Result<std::optional<HashPoint>> OrphanStore::find_archive_match(const HistorySource& source,
                                                                  PositionRange range) const {
   std::optional<HashPoint> match;
@@ -168,16 +204,11 @@ Result<std::optional<HashPoint>> OrphanStore::find_archive_match(const HistorySo
   Status archive_status;
   std::optional<HashPoint> anchor;
   const auto is_absent = [&](Position position) {
-    const auto page = archive_source_({.from = position, .max_count = 1, .needs_hashes = true});
-    if (page) {
-      if (page->entry_count > 0 && !page->request_hashes.empty())
-        anchor = HashPoint{position - 1, page->request_hashes.front()};
-      return page->entry_count == 0;
-    }
-    const Error& error = page.get_error();
-    if (error.error_number == kUnavailableObjectError || indicates_absent_entry(error)) return true;
-    archive_status = Error{error.message, EAGAIN};
-    return false;
+    const auto page = read_archive({.from = position, .max_count = 1, .needs_hashes = true});
+    if (!page) archive_status = page.get_error();
+    if (page && page->entry_count > 0 && !page->request_hashes.empty())
+      anchor = HashPoint{position - 1, page->request_hashes.front()};
+    return page && page->entry_count == 0;
   };
   if (is_absent(range.first)) {
     const Position end = find_range_end({range.first, range.last + 1}, is_absent);

@@ -39,7 +39,7 @@ class OrphanStore {
   Status orphan_referenced_entries();
 
   // Copies the proven start of one missing range through `last_position` into the catalog. Returns
-  // whether it did. Fails with EAGAIN if a proof needs the archive during its outage.
+  // whether it did. Fails with EAGAIN if the copy needs the archive during its outage.
   Result<bool> adopt_entries(Position last_position);
   // Deletes the orphans that end by `durable_position`, if the catalog has all of their positions.
   Status remove_redundant_orphans(Position durable_position);
@@ -63,6 +63,11 @@ class OrphanStore {
   Result<std::optional<HashPoint>> find_last_match(const Orphan& orphan,
                                                    const HistorySource& source,
                                                    PositionRange range);
+  // The page is empty if the archive lacks the position. Fails with EAGAIN during an outage.
+  Result<HistoryPage> read_archive(const HistoryReadRequest& request) const;
+  // Gives each entry of `page` that the archive has its archived time. An uncommitted entry can be
+  // another attempt of the committed request, and the request hash does not cover the time.
+  Status copy_archived_times(Position first_position, HistoryPage& page) const;
   // Returns the end of the archive's gap at the start of `range`, if it is within `range` and
   // `source` has the archive's request hash there.
   Result<std::optional<HashPoint>> find_archive_match(const HistorySource& source,
