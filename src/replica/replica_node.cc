@@ -69,20 +69,23 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                 std::max(node->storage_->get_disk_reserve_bytes() / 8, options.wal.segment_bytes)});
   CIDREL_RETURN_IF_ERROR(DirectoryOrigin::check_wal_files(storage.file_system, storage.directory));
   WalReplay replay(node->storage_->get_checkpoint());
+  const uint64_t state_memory_bytes = options.storage.state_memory_bytes;
   CIDREL_ASSIGN_OR_RETURN(
       node->wal_,
-      SegmentedWal::open({.file_system = storage.file_system,
-                          .runner_factory = environment.wal_runner_factory,
-                          .directory = join_path(storage.directory, kWalDirectoryName),
-                          .durability = options.durability,
-                          .instance_name = identity.get_instance_name(),
-                          .boot_nonce = storage.boot_nonce,
-                          .wake_owner = environment.wake_owner,
-                          .min_free_bytes = node->storage_->get_disk_reserve_bytes() / 2,
-                          .stored_log = node->stored_log_,
-                          .previous_directory = DirectoryOrigin::find_previous_wal_path(
-                              storage.file_system, storage.directory)},
-                         options.wal, replay));
+      SegmentedWal::open(
+          {.file_system = storage.file_system,
+           .runner_factory = environment.wal_runner_factory,
+           .directory = join_path(storage.directory, kWalDirectoryName),
+           .durability = options.durability,
+           .instance_name = identity.get_instance_name(),
+           .boot_nonce = storage.boot_nonce,
+           .wake_owner = environment.wake_owner,
+           .min_free_bytes = node->storage_->get_disk_reserve_bytes() / 2,
+           .stored_log = node->stored_log_,
+           .previous_directory =
+               DirectoryOrigin::find_previous_wal_path(storage.file_system, storage.directory),
+           .max_replay_bytes = state_memory_bytes == 0 ? UINT64_MAX : state_memory_bytes / 4},
+          options.wal, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
   CIDREL_RETURN_IF_ERROR(node->log_origin_.check_replica(
       restored, node->storage_->get_checkpoint_store().pin_published().get(), storage.cluster_id));

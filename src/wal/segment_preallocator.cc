@@ -83,9 +83,10 @@ bool SegmentPreallocator::has_capacity(BlockNumber append_block) const {
 void SegmentPreallocator::extend_size_limit(bool is_needed, BlockNumber append_block) {
   const bool was_extended = std::exchange(extra_segment_count_, 0) > 0;
   if (has_ample_space_ && (is_needed || (was_extended && is_at_size_limit(append_block)))) {
-    extra_segment_count_ = std::max(limits_.catch_up_bytes / (blocks_per_segment_ * kWalBlockBytes),
-                                    max_segment_count_) -
-                           max_segment_count_;
+    extra_segment_count_ =
+        std::max(limits_.max_extended_bytes / (blocks_per_segment_ * kWalBlockBytes),
+                 max_segment_count_) -
+        max_segment_count_;
   }
 }
 

@@ -14,6 +14,7 @@ struct SpaceLimits {
   uint64_t max_bytes = 0;
   uint64_t min_free_bytes = 0;
   uint64_t catch_up_bytes = 0;
+  uint64_t max_extended_bytes = 0;  // See WriteAheadLog::extend_size_limit().
 };
 
 struct LogProgress {

@@ -415,7 +415,8 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environm
   CIDREL_ASSIGN_OR_RETURN(
       auto supply, SegmentPreallocator::open(
                        std::move(store), scan, encoder.get_append_block(),
-                       {options.max_bytes, environment.min_free_bytes, options.catch_up_bytes},
+                       {options.max_bytes, environment.min_free_bytes, options.catch_up_bytes,
+                        std::min(options.catch_up_bytes, environment.max_replay_bytes)},
                        *environment.stored_log, environment.runner_factory));
   return std::make_unique<OpenWal>(environment, options, tail_name, blocks_per_segment,
                                    std::move(encoder), std::move(tail), std::move(supply));

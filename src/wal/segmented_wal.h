@@ -31,6 +31,8 @@ struct WalEnvironment {
   std::shared_ptr<SegmentedLog> stored_log = nullptr;
   // Set only if `directory` is known to be no copy: its canonical path at the previous start.
   std::optional<std::string> previous_directory = std::nullopt;
+  // Bounds extend_size_limit(), because a start loads the unreleased records into memory.
+  uint64_t max_replay_bytes = UINT64_MAX;
 };
 
 // The write-ahead log on disk; see docs/write-ahead-log.md. One iteration of the owner is

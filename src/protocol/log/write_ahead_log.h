@@ -35,7 +35,7 @@ class WriteAheadLog {
   virtual bool has_capacity() const = 0;
   // Whether has_capacity() is false because of `wal.max_bytes`, which only a release can change.
   virtual bool is_at_size_limit() const { return false; }
-  // Raises that limit to `wal.catch_up_bytes`, as far as the disk has room to spare. The usual
+  // Raises that limit to `wal.catch_up_bytes`, as far as the disk and the memory allow. The usual
   // limit returns with a call with false, once the log is within it.
   virtual void extend_size_limit(bool /*is_needed*/) {}
 

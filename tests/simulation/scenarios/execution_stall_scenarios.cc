@@ -95,6 +95,30 @@ TEST_P(ExecutionStallScenario, ReplicaVotesBeyondItsLogSizeLimitWhileItLoadsItsF
   loading.crash();
 }
 
+// A start loads the log after the checkpoint into memory.
+TEST_P(ExecutionStallScenario, LogOfALoadingReplicaStaysWithinAQuarterOfItsStateMemory) {
+  constexpr uint64_t kMaxLogBytes = 2 << 20;
+  ReplicaHost& loading = get_replica(1);
+  loading.crash();
+  ReplicaNodeOptions replica_options = options_.replica;
+  replica_options.storage.state_memory_bytes = 4 * kMaxLogBytes;
+  loading.override_options(replica_options);
+  loading.start();
+  for (const char* name : {"dedup-read", "dedup-memory"})
+    loading.get_runner_factory().suspend_runners(name, world_.get_time() + 30s);
+  wait_until("the restart", [&] { return loading.is_normal(); });
+  Bytes payload(16 << 10, 0);
+  for (uint64_t bytes = 0; bytes < 2 * kMaxLogBytes; bytes += payload.size()) {
+    for (char& byte : payload) byte = static_cast<char>(world_.get_random().draw_bits());
+    ASSERT_EQ(call_command(0, {"LOG.APPEND", fmt::format("entry-{}", bytes), payload}).status,
+              "ok");
+  }
+  const double log_bytes = loading.collect_metrics().at("wal_retained_bytes");
+  EXPECT_GT(log_bytes, options_.replica.wal.max_bytes);
+  EXPECT_LE(log_bytes, kMaxLogBytes);
+  loading.crash();
+}
+
 TEST_P(ExecutionStallScenario, LeaderThatRepairsARunDelaysNoNewCommand) {
   // The merges end, so that the retry is the first to read a damaged block.
   world_.run_for(500ms);
