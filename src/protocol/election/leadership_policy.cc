@@ -60,6 +60,7 @@ void LeadershipPolicy::record_role_end() {
   role_start_index_ = context_.log.get_sync_point();
   suspects_leader_ = false;
   credits_ = {};
+  slow_duration_ = prompt_duration_ = {};
 }
 
 void LeadershipPolicy::record_own_stall(Duration lateness) {
@@ -71,6 +72,8 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   stall_meter_.update(activity.execution_blocked_duration);
   execution_ = activity.execution;
   delay_meter_.update(activity.is_under_load);
+  delay_meter_.set_execution_wait(activity.is_leading ? measure_execution_wait() : 0ns);
+  if (activity.is_following) predecessor_ = context_.get_leader();
   const bool is_normal = activity.is_leading || activity.is_following;
   if (!is_normal && !activity.view_change_idle_duration) return std::nullopt;
 
@@ -92,7 +95,7 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   const Duration slow_leader_timeout = context_.options.slow_leader_timeout;
   if (activity.is_leading && slow_leader_timeout > 0ns &&
       context_.now.monotonic - slow_leader_timeout > role_start_time_) {
-    if (const std::optional<View> view = hand_over_if_slow()) return view;
+    if (const std::optional<View> view = hand_over_if_slow(activity.is_under_load)) return view;
   }
   if (!activity.needs_new_quorum) return std::nullopt;
   CIDREL_PROBE("protocol.designated_quorum_replaced");
@@ -203,7 +206,9 @@ std::optional<View> LeadershipPolicy::run_election(bool is_lagging) {
   const Duration max_round_trip = 4 * get_own_delays().majority_round_trip + kIdleHeartbeatInterval;
   for_each_replica(other_candidates, [&](ReplicaIndex replica) {
     const Rank rank = get_rank(replica);
-    if (rank < own_rank || (!suspects_leader_ && !rank.is_stalled)) {
+    // A leader that only lacked a majority ends its suspicion once it hears of this one.
+    const bool may_resume = context_.peers[replica].heartbeat.is_leading || !suspects_leader_;
+    if (rank < own_rank || (may_resume && !rank.is_stalled)) {
       delay += kCandidateStagger +
                std::min(context_.peers[replica].round_trip.get_median(), max_round_trip);
     }
@@ -337,15 +342,15 @@ bool LeadershipPolicy::is_leader_unable_to_commit() {
 // A leader answers nothing until it has executed its log. The ranking does not prevent such a
 // leader: its view may have been chosen while the better candidates were down.
 std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
-  if (!is_leading) return std::nullopt;
+  // A backlog of this view's entries may be any leader's, and so is part of the service delay.
+  if (!is_leading || execution_.final_index >= role_start_index_) return std::nullopt;
   const Position own_position = context_.execution.get_commit_position();
   // This leader's first reply waits for the entries of earlier views, and a successor's would wait
   // for those of this view too.
   const ReplicaLog& log = context_.log;
   const auto is_sooner = [&](LogIndex successor_index) {
-    return execution_.final_index >= role_start_index_ ||
-           estimate_range_bytes(log, successor_index, log.get_sync_point()) <
-               estimate_range_bytes(log, execution_.final_index, role_start_index_);
+    return estimate_range_bytes(log, successor_index, log.get_sync_point()) <
+           estimate_range_bytes(log, execution_.final_index, role_start_index_);
   };
   const std::optional<ReplicaIndex> successor =
       choose_successor(context_.peers.select([&](const Peer& peer) {
@@ -371,20 +376,45 @@ std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
   return get_next_view_of(*successor);
 }
 
+// Heartbeats are too old to compare shorter backlogs.
+Duration LeadershipPolicy::measure_execution_wait() const {
+  Duration wait{};
+  for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
+    const Heartbeat& other = context_.peers[replica].heartbeat;
+    wait =
+        std::max(wait, estimate_extra_backlog(context_.execution.get_commit_position(), execution_,
+                                              other.commit_position, other.execution));
+  });
+  return wait > kMaxTakeoverBacklog ? wait : 0ns;
+}
+
+// The delay that any leader would have. A replica that is slow from the start of its leadership, as
+// its predecessor was, is probably saturated, and another view change would only add to the load.
+Duration LeadershipPolicy::find_role_delay() const {
+  if (!predecessor_ || !contains_replica(get_connected_peers(), *predecessor_) ||
+      prompt_duration_ >= context_.options.slow_leader_timeout ||
+      slow_duration_ >= delay_meter_.get_handover_delay_lifetime()) {
+    return 0ns;
+  }
+  return context_.peers[*predecessor_].heartbeat.delays.service_delay;
+}
+
 // Every commit waits for the leader, while a majority can leave a slow follower out. A leader with
 // a lossy link or a CPU quota is never silent for a timeout, so only this comparison replaces it.
-std::optional<View> LeadershipPolicy::hand_over_if_slow() {
+std::optional<View> LeadershipPolicy::hand_over_if_slow(bool is_under_load) {
   const MonotonicTime now = context_.now.monotonic;
   const Duration step = std::min(now - std::exchange(last_credit_time_, now), kMaxCreditStep);
   const Duration timeout = context_.options.slow_leader_timeout;
   const Duration own_delay = delay_meter_.get_current_delay();
   const MachineDelays own_delays = get_own_delays();
+  bool has_faster_peer = false;
   ReplicaMask faster_peers = 0;
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
     const Duration delay = heartbeat.delays.service_delay;
     const bool is_faster = delay > 0ns && (compute_excess_delay(own_delay, delay) > 0ns ||
                                            has_faster_disk_and_links(heartbeat.delays, own_delays));
+    has_faster_peer |= is_faster;
     const int factor = !is_faster                         ? -kUrgentCreditFactor
                        : is_much_slower(own_delay, delay) ? kUrgentCreditFactor
                                                           : 1;
@@ -396,17 +426,23 @@ std::optional<View> LeadershipPolicy::hand_over_if_slow() {
     if (is_faster && credits_[replica] == timeout && backlog <= kMaxTakeoverBacklog + 2 * own_delay)
       faster_peers |= get_mask(replica);
   });
+  if (has_faster_peer) slow_duration_ += step;
+  if (!has_faster_peer && is_under_load) prompt_duration_ += step;
+  if (const Duration role_delay = find_role_delay();
+      compute_excess_delay(role_delay, 0ns) > 0ns && !is_much_slower(own_delay, role_delay)) {
+    return std::nullopt;
+  }
   const std::optional<ReplicaIndex> successor = choose_successor(faster_peers);
   if (!successor || get_rank(*successor).is_behind) return std::nullopt;
 
   CIDREL_PROBE("leadership.slow_leader_replaced");
   log_event(LogLevel::kWarning, "leader_slow",
             "handing over to {}, whose service delay is {} us; this replica needs {} us to "
-            "reach a majority, {} us to get a processor and {} us to flush",
+            "reach a majority, {} us to get a processor, {} us to flush and {} us to execute",
             describe_replica(*successor),
             context_.peers[*successor].heartbeat.delays.service_delay / 1us,
             delay_meter_.get_delivery_time() / 1us, delay_meter_.get_processor_wait() / 1us,
-            delay_meter_.get_flush_time() / 1us);
+            delay_meter_.get_flush_time() / 1us, delay_meter_.get_execution_wait() / 1us);
   delay_meter_.record_handover();
   credits_ = {};
   return get_next_view_of(*successor);

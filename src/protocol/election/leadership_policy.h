@@ -78,7 +78,9 @@ class LeadershipPolicy {
   bool has_lost_leader();
   bool is_leader_unable_to_commit();
   std::optional<View> run_election(bool is_lagging);
-  std::optional<View> hand_over_if_slow();
+  Duration measure_execution_wait() const;
+  Duration find_role_delay() const;
+  std::optional<View> hand_over_if_slow(bool is_under_load);
   std::optional<View> hand_over_if_backlogged(bool is_leading);
 
   const ReplicaContext& context_;
@@ -99,6 +101,10 @@ class LeadershipPolicy {
   // For each follower, the weighted time for which it was faster, minus that for which it was not.
   PerReplica<Duration> credits_{};
   MonotonicTime last_credit_time_;
+  std::optional<ReplicaIndex> predecessor_;  // The leader that this replica last followed.
+  // Of the current role: the time with a faster follower, and the time under load without one.
+  Duration slow_duration_{};
+  Duration prompt_duration_{};
 };
 
 }  // namespace cidrel

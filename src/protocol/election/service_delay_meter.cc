@@ -35,7 +35,7 @@ void ServiceDelayMeter::update(bool is_under_load) {
   if (!handover_time_ || now < *handover_time_ + kSettlingDuration) return;
   // A delay that a follower has too needs no record, and must not count once it has been repaired.
   if (get_current_delay() > handover_delay_ / 2 ||
-      now > *handover_time_ + kHandoverDelayLifetime * (1 << lifetime_doublings_)) {
+      now > *handover_time_ + get_handover_delay_lifetime()) {
     handover_delay_ = {};
   }
 }
@@ -43,7 +43,7 @@ void ServiceDelayMeter::update(bool is_under_load) {
 void ServiceDelayMeter::record_handover() {
   const MonotonicTime now = context_.now.monotonic;
   const bool is_same_incident =
-      handover_time_ && now < *handover_time_ + kHandoverDelayLifetime * (2 << lifetime_doublings_);
+      handover_time_ && now < *handover_time_ + 2 * get_handover_delay_lifetime();
   lifetime_doublings_ =
       is_same_incident ? std::min(lifetime_doublings_ + 1, kMaxLifetimeDoublings) : 0;
   handover_time_ = now;
@@ -51,7 +51,12 @@ void ServiceDelayMeter::record_handover() {
 }
 
 Duration ServiceDelayMeter::get_current_delay() const {
-  return delivery_time_ == 0ns ? 0ns : delivery_time_ + get_processor_wait() + get_flush_time();
+  if (delivery_time_ == 0ns) return 0ns;
+  return delivery_time_ + get_processor_wait() + get_flush_time() + execution_wait_;
+}
+
+Duration ServiceDelayMeter::get_handover_delay_lifetime() const {
+  return kHandoverDelayLifetime * (1 << lifetime_doublings_);
 }
 
 Duration ServiceDelayMeter::get_expected_delay() const {

@@ -140,7 +140,28 @@ TEST_P(DegradedLinkScenario, LeaderWithACpuQuotaHandsOver) {
 TEST_P(DegradedLinkScenario, LeadershipStopsMovingIfEveryLeaderReachesItsQuota) {
   start_loaded_cluster();
   run_with_cpu_quota(20s, [](ReplicaHost& replica) { return replica.get_status().is_leader; });
-  EXPECT_EQ(cluster_->get_view_count(), 5u);
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
+TEST_P(DegradedLinkScenario, SecondLeaderWithItsOwnFaultHandsOverToo) {
+  start_loaded_cluster();
+  add_delay(kAllHosts, get_replica_mask(0), 20ms);
+  const HostMask successor = wait_for_leader_after(View{}).get_host_mask();
+  world_.run_for(5s);
+  add_delay(kAllHosts, successor, 20ms);
+  wait_until("a second handover", [&] { return cluster_->get_view_count() > 2; }, 1s);
+}
+
+TEST_P(DegradedLinkScenario, TwoLeadersWithACpuQuotaKeepTheRoleOnlyForAWhile) {
+  start_loaded_cluster();
+  workload_->stop();
+  for (int period = 0; period < 400; ++period) {
+    send_command(0, {"LEDGER.CREDIT", std::to_string(period), "alice", "1"});
+    run_with_cpu_quota(100ms, [](ReplicaHost& replica) {
+      return replica.get_status().is_leader && replica.get_index() < 2;
+    });
+  }
+  EXPECT_EQ(cluster_->get_view_count(), 3u);
 }
 
 TEST_P(DegradedLinkScenario, NoiseThatAffectsAllReplicasKeepsTheLeader) {

@@ -80,6 +80,41 @@ TEST_P(ExecutionBacklogScenario, SlowLeaderDoesNotHandOverToABackloggedFollower)
   EXPECT_EQ(cluster_->get_view_count(), 1u);
 }
 
+// The followers execute entries whose results the leader still owes.
+class LeaderBacklogScenario : public ExecutionBacklogScenario {
+ protected:
+  uint64_t get_max_in_flight_bytes() const override { return 16 << 20; }
+
+  // Returns the last of 12 MB of commands.
+  const Attempt& send_burst_to_stalled_leader(Duration stall_duration) {
+    stall_execution(0, stall_duration);
+    const Bytes data(60'000, 'x');
+    for (int index = 0; index < 200; ++index) {
+      send_command(index % 3, {"LOG.APPEND", std::to_string(++entry_count_), data});
+      world_.run_for(500us);
+    }
+    const Attempt& attempt = send_command(0, {"LOG.APPEND", "last", data});
+    wait_until("a backlog", [&] { return get_replica(0).get_status().lag_commands > 180; }, 50ms);
+    return attempt;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, LeaderBacklogScenario, testing::Values(1),
+                         testing::PrintToStringParamName());
+
+TEST_P(LeaderBacklogScenario, BriefBacklogKeepsTheLeader) {
+  world_.run_for(3s);
+  EXPECT_EQ(parse_reply(wait_for_reply(send_burst_to_stalled_leader(400ms))).status, "ok");
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(LeaderBacklogScenario, LastingBacklogCausesAHandoverWithinASecond) {
+  world_.run_for(3s);
+  const Attempt& attempt = send_burst_to_stalled_leader(10s);
+  wait_until("a reply", [&] { return attempt.is_finished; }, 850ms);
+  EXPECT_EQ(parse_reply(attempt).status, "ok");
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
 TEST_P(Scenario, LeaderWithExecutionBacklogIsNotReadyAndHandsOver) {
   start_three_replicas_with_long_log();
   // The view of replica 1 begins before the stop, and completes after the restart.

@@ -162,5 +162,35 @@ TEST_P(GapVoteScenario, ViewChangeWaitsUntilAHolderThatMissedTheCommitFillsTheGa
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 1005);
 }
 
+// The leader suspects itself while it has no majority.
+TEST_P(GapVoteScenario, LaggingReplicaThatRestoresTheMajorityDoesNotTakeOver) {
+  options_.replica_count = 3;
+  options_.replica.protocol.log_memory_bytes = 16 << 20;
+  start_cluster();
+  get_replica(2).crash();
+  commit_credits(0, "alice", 1000);
+  get_replica(1).crash();
+  const Attempt& write = send_command(0, {"LEDGER.CREDIT", "waiting", "alice", "1"});
+  world_.run_for(1s);
+  get_replica(2).start();
+  wait_until("the commit", [&] { return write.is_finished; }, 200ms);
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(GapVoteScenario, FollowersThatReturnFromAPartitionDoNotTakeOver) {
+  options_.replica.protocol.log_memory_bytes = 16 << 20;
+  start_cluster();
+  std::vector<RuleId> rules;
+  for (const ReplicaIndex index : {3, 4})
+    rules.push_back(get_network().isolate_hosts(get_replica_mask(index)));
+  commit_credits(0, "alice", 1000);
+  for (const ReplicaIndex index : {1, 2}) get_replica(index).crash();
+  const Attempt& write = send_command(0, {"LEDGER.CREDIT", "waiting", "alice", "1"});
+  world_.run_for(1s);
+  for (const RuleId rule : rules) get_network().remove_rule(rule);
+  wait_until("the commit", [&] { return write.is_finished; }, 200ms);
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
