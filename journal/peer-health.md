@@ -56,3 +56,6 @@ Under overload one kill caused 2 to 4 view changes, and a run under ThreadSaniti
 
 A leader without a majority suspects itself. A lagging replica that restored the majority read that as a resignation and won the
 election, so commits waited 0.3 to 1.3 s for its fetch. It now gives that leader a round trip to resume.
+
+These rules were reverted for a time (96df19a1), because a test of rolled-back disks stalled in 9 of 16 runs with them and in about 1
+of 40 without. The cause was [elsewhere](bugs/follower_lacks_its_view_start.md), and why they changed its frequency was not found.

@@ -81,6 +81,8 @@ Heartbeats already carry a checksum of the view's start, so a restarted replica 
 checksum in every reply and acknowledgement would also cover a holder that returns from a partition, but costs bytes on the commit
 path for a case that needs a false confirmation. Such a holder stops only when the logs contradict each other.
 
+A follower first got that start a round trip after it had entered the view, which [left a window](bugs/follower_lacks_its_view_start.md).
+
 ## Delayed requests voided a planned reboot
 
 A delayed `RecoveryRequest` replaced the sender's token after that had stopped cleanly, so its reboot needed an operator.

@@ -34,15 +34,15 @@ ReplicaMask find_complete_peers(const ReplicaContext& context) {
   });
 }
 
-// Whether another process has begun this replica's view a second time, from an old disk.
-bool is_view_reused(const ReplicaContext& context) {
+// The peers in a second instance of this replica's view, which a leader has begun from an old disk.
+ReplicaMask find_peers_in_reused_view(const ReplicaContext& context) {
   const uint64_t checksum = context.metadata.compute_view_start_checksum();
-  if (checksum == 0 || context.metadata.get().last_normal_view != context.get_view()) return false;
+  if (checksum == 0 || context.metadata.get().last_normal_view != context.get_view()) return 0;
   return context.peers.select([&](const Peer& peer) {
     const Heartbeat& heartbeat = peer.heartbeat;
     return heartbeat.state == ReplicaState::kNormal && heartbeat.view == context.get_view() &&
            heartbeat.view_start_checksum != 0 && heartbeat.view_start_checksum != checksum;
-  }) != 0;
+  });
 }
 
 }  // namespace
@@ -100,9 +100,15 @@ void Replica::poll_registration() {
 
 void Replica::resume_after_restart() {
   // The leader and the proxies would apply this replica's indexes and positions to another log.
-  if (is_view_reused(context_)) {
-    const LogIndex start_index = context_.metadata.get_view_history().starts.back().last_index;
-    if (context_.log.get_commit_point() <= start_index)
+  if (const ReplicaMask peers = find_peers_in_reused_view(context_)) {
+    // The two instances share no entry after the first log of either.
+    LogIndex max_shared_index = context_.metadata.get_view_history().starts.back().last_index;
+    for_each_replica(peers, [&](ReplicaIndex replica) {
+      const Heartbeat& peer = context_.peers[replica].heartbeat;
+      max_shared_index =
+          std::min(max_shared_index, peer.is_leading ? peer.view_start_index : peer.sync_point);
+    });
+    if (context_.log.get_commit_point() <= max_shared_index)
       return start_recovery("a leader with an old disk has reused this replica's view");
     context_.raise_commit_view(context_.get_view());
     return discard_abandoned_state();

@@ -251,7 +251,7 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   if (is_from_leader && heartbeat.is_leading) inputs_.last_policy = heartbeat.policy;
   // Proxies repeat their reports, unless they refuse this leader's log.
   if (is_from_leader && heartbeat.is_leading) context_.proxy_commit = {};
-  if (leader_ && heartbeat.state == ReplicaState::kNormal &&
+  if (leader_ && (peer.is_participating() || heartbeat.state == ReplicaState::kRecovering) &&
       heartbeat.view == context_.get_view() &&
       heartbeat.view_start_checksum != context_.metadata.compute_view_start_checksum()) {
     context_.outbox.send(PeerId{source}, context_.metadata.get_view_history());
@@ -411,11 +411,13 @@ void Replica::handle_from_replica(ReplicaIndex source, const ViewChangeLog& log)
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const ViewHistory& history) {
-  if (!follower_ || source != context_.get_leader() ||
-      history.get_last_view() != context_.get_view())
-    return;
-  context_.metadata.set_view_history(history);
-  context_.metadata.persist();
+  if (source != context_.get_leader() || history.get_last_view() != context_.get_view()) return;
+  if (follower_) {
+    context_.metadata.set_view_history(history);
+    context_.metadata.persist();
+  } else {
+    context_.offered_view_history = history;
+  }
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const RecoveryRequest& request) {

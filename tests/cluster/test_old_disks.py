@@ -285,6 +285,14 @@ def test_paused_proxy_checks_a_log_that_has_grown_in_later_views(start_cluster, 
         assert read_balance(cluster) == 10
 
 
+def raise_view(cluster, name, min_view):
+    """Returns whether `name` is normal in `min_view` or later, and otherwise begins a view."""
+    status = cluster.get_node_status(name)
+    if status["view"] < min_view:
+        cluster.run_with_config("transfer-leader", check=False)
+    return status["view"] >= min_view and status["protocol_state"] == "normal"
+
+
 @pytest.mark.parametrize("trusts_disks", [False, True])
 def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path, trusts_disks):
     """The operator wrongly trusts or confirms a disk that was rolled back."""
@@ -296,15 +304,13 @@ def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path, trus
         wait_until(lambda: cluster.get_node_status(COPIED)["awaits_disk_confirmation"])
         cluster.run_with_config("confirm-disk", COPIED)
     cluster.wait_until_ready(COPIED, LAGGING, "proxy-0")
+    # Stalls can put the holder in a later view than the majority, which would then adopt its log.
+    holder_view = max(map(int, re.findall(r"\bview (\d+)", cluster.read_log(HOLDER))))
+    wait_until(lambda: raise_view(cluster, COPIED, holder_view), timeout=30)
     # The majority's log is shorter than the holder's at first, and then longer.
     for credit_count in (0, 10):
         for index in range(credit_count):
-            try:
-                cluster.connect_client().execute_command("LEDGER.CREDIT", index, "bob", 1)
-            except redis.ResponseError as error:
-                if str(error).startswith("TIMEOUT"):
-                    pytest.xfail("commits sometimes stop after the holder has diverged")
-                raise
+            cluster.connect_client().execute_command("LEDGER.CREDIT", index, "bob", 1)
         cluster.start_node(HOLDER)
         wait_until(lambda: get_state(cluster, HOLDER) == "diverged", timeout=30)
         assert "old disks" in cluster.get_node_status(HOLDER)["reason"]

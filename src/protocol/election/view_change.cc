@@ -126,6 +126,7 @@ ViewChange::Progress ViewChange::poll_follower() {
   const LogInstaller::Progress progress = installer_->poll();
   if (progress == LogInstaller::Progress::kFetching) return Progress::kPending;
   if (progress == LogInstaller::Progress::kContradiction) return Progress::kContradiction;
+  if (!is_view_start_known(context_)) return Progress::kPending;
   install_view(context_, installer_->get_designated_quorum());
   return Progress::kFollow;
 }

@@ -78,6 +78,7 @@ LogInstaller::Progress Recovery::poll() {
     return LogInstaller::Progress::kFetching;
   }
   if (progress == LogInstaller::Progress::kStaged) {
+    if (!is_view_start_known(context_)) return LogInstaller::Progress::kFetching;
     install_view(context_, installer_->get_designated_quorum());
   }
   return progress;

@@ -7,6 +7,11 @@ namespace {
 
 constexpr int kMaxEntriesPerPoll = 1024;
 
+bool has_offered_view_start(const ReplicaContext& context) {
+  return context.offered_view_history.log_id == context.get_log_id() &&
+         context.offered_view_history.get_last_view() == context.get_view();
+}
+
 }  // namespace
 
 LogInstaller::LogInstaller(ReplicaContext& context, ReplicaIndex source, LogIndex target_index)
@@ -60,12 +65,25 @@ LogInstaller::Progress LogInstaller::poll() {
   return Progress::kFetching;
 }
 
+bool is_view_start_known(const ReplicaContext& context) {
+  const Heartbeat& leader = context.peers[context.get_leader()].heartbeat;
+  // The first view of an epoch has no recorded start.
+  const bool has_no_start =
+      leader.is_leading && leader.view == context.get_view() && leader.view_start_checksum == 0;
+  return has_no_start || has_offered_view_start(context) ||
+         context.metadata.compute_view_start_checksum() != 0;
+}
+
 void install_view(ReplicaContext& context, uint8_t designated_quorum) {
   CIDREL_ASSERT(
       context.state == ReplicaState::kViewChange || context.state == ReplicaState::kRecovering,
       "view {}", context.get_view());
   context.metadata.install_view(designated_quorum, context.get_leader() == context.self);
   context.log.install_staged(context.metadata.get());
+  if (has_offered_view_start(context)) {
+    context.metadata.set_view_history(std::exchange(context.offered_view_history, {}));
+    context.metadata.persist();
+  }
   if (!context.metadata.is_disk_state_durable()) context.metadata.persist();
   context.may_be_rolled_back = false;
   context.proxy_commit = {};

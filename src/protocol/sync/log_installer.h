@@ -42,6 +42,9 @@ class LogInstaller {
   LogFetcher fetcher_;
 };
 
+// Whether the leader's view history has arrived. A follower installs the view only then: without
+// the view's start, it could not detect after a restart that an old disk has reused the view.
+bool is_view_start_known(const ReplicaContext& context);
 // Makes the staged entries the log of the current view, and that view the last normal one.
 void install_view(ReplicaContext& context, uint8_t designated_quorum);
 // Stages the replica's own entries through `last_index`.

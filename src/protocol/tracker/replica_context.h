@@ -192,6 +192,8 @@ struct ReplicaContext {
   bool may_be_rolled_back;
   // The highest that a proxy has reported for this log. install_view() and join_log() clear it.
   KnownCommit proxy_commit;
+  // Replica: the newest one from a leader, until install_view() stores it with that leader's log.
+  ViewHistory offered_view_history;
   // Replica: the view in which an unconfirmed disk resumed. It may have led that view before.
   std::optional<View> adopted_view;
   // ViewChange: the replicas whose logs last allowed two sequences. install_view() clears it.

@@ -122,6 +122,43 @@ TEST_P(UnconfirmedDiskScenario, HolderOfALostWriteDoesNotResumeInAReusedView) {
   start_replicas({0});
 }
 
+// The holder stops as soon as it follows, as a leader does that hands over during its shutdown.
+TEST_P(UnconfirmedDiskScenario, HolderThatHadJustEnteredAReusedViewDoesNotResumeInIt) {
+  verifies_history_ = false;
+  options_.replica_count = 3;
+  start_cluster_with_credits();
+  crash_replicas({2});
+  const DiskImage image = get_replica(1).get_disk().copy_image();
+  ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
+  world_.run_for(150ms);  // The holder writes a commit marker.
+  // A holder that waits for the view history gets a resent one.
+  const RuleId rule = get_network().add_rule({.types = kMessageTypes<ViewHistory>});
+  const auto is_following = [&] { return get_replica(0).get_status().last_normal_view > View{}; };
+  ASSERT_TRUE(get_replica(0).transfer_leadership(1));
+  for (int step = 0; step < 1000 && !is_following(); ++step) world_.run_for(10us);
+  if (!is_following()) get_network().remove_rule(rule);
+  wait_until("the holder's new view", is_following, 10ms);
+  const View view = get_replica(0).get_status().view;
+  get_network().isolate_hosts(get_replica_mask(0));
+  world_.run_for(10ms);
+  crash_replicas({0, 1});
+  get_network().remove_all_rules();
+  roll_back_disk(1, image);
+  start_replicas({1, 2});
+  expect_wait_and_confirm_disks();
+  ASSERT_EQ(wait_for_leader_after(View{}).get_status().view, view);
+  world_.run_for(1s);
+
+  cluster_->set_forked_replicas(get_replica_mask(0));
+  start_replicas({0});
+  world_.run_for(1s);
+  EXPECT_THAT(get_replica(0).get_status().reason, testing::HasSubstr("old disks"));
+  for (const uint32_t proxy_index : {0, 1, 2}) commit_credits(proxy_index, "bob", 1);
+  get_replica(0).wipe_disk();
+  cluster_->set_forked_replicas(0);
+  start_replicas({0});
+}
+
 TEST_P(UnconfirmedDiskScenario, DiskStaysUnconfirmedAcrossProcessRestarts) {
   roll_back_commit_and_stop();
   start_replicas({3, 4});
