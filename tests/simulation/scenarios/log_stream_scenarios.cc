@@ -324,13 +324,16 @@ TEST_P(LogStreamScenario, SealOfTheOtherReplicasEndsTheEntriesAfterAGap) {
   get_replica(1).start();
   set_read_time_per_byte({});
   commit_credits(0, "bob", 1);
+  // At a start after the seal, a random choice would decide whether it begins in generation 0.
+  const RuleId rule = get_network().isolate_hosts(get_replica_mask(2));
+  get_replica(2).start();
   MembershipOperator& membership_operator = membership_operator_.emplace(*cluster_);
   const Membership next = *plan_version_change(cluster_->get_membership(), {});
   wait_until("the leader to accept the seal",
              [&] { return membership_operator.propose_change(next); });
   wait_for_leader_after(next.first_view);
-  get_replica(2).start();
   ASSERT_TRUE(has_gap(2));
+  get_network().remove_rule(rule);
   wait_for_convergence();
   get_replica(2).crash();
   get_replica(2).start();
