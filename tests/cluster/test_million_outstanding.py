@@ -79,7 +79,7 @@ def read_logged_ids(client, entry_count):
 class Scenario:
     """Five replicas whose limits admit the load. The last proxy carries only the probe."""
 
-    def __init__(self, cluster, exit_stack, ordering):
+    def __init__(self, cluster, exit_stack, ordering, *options):
         self.cluster = cluster
         self.exit_stack = exit_stack
         self.clients = []
@@ -89,7 +89,7 @@ class Scenario:
             "protocol.leader_timeout_ms": LEADER_TIMEOUT_SECONDS * 1000,
             "protocol.max_uncommitted_bytes": 1 << 30, "protocol.max_in_flight_bytes": 1 << 30,
             "proxy.max_queued_bytes": 2 << 30, "proxy.request_timeout_ms": 600_000}
-        cluster.start("--enable-faults", "--proxies", len(PROXIES),
+        cluster.start("--enable-faults", "--proxies", len(PROXIES), *options,
                       *(f"--set={key}={value}" for key, value in settings.items()))
         # The probe must not wait for the long hold.
         config = cluster.config_path.read_text()
@@ -197,11 +197,11 @@ class Scenario:
 
 @pytest.fixture
 def start_scenario(create_cluster):
-    """A function that takes the value of `ordering`, and returns a Scenario."""
+    """A function that takes the value of `ordering` and further options, and returns a Scenario."""
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     with contextlib.ExitStack() as stack:
-        yield lambda ordering: Scenario(create_cluster(), stack, ordering)
+        yield lambda *arguments: Scenario(create_cluster(), stack, *arguments)
 
 
 @pytest.mark.parametrize("ordering", ["deadline", "leader"])
@@ -241,7 +241,10 @@ def test_s18_deposed_leader_rolls_back_without_a_restart(start_scenario):
 
 
 def test_s19_view_change_rebuilds_fast_commits_from_unsynced_logs(start_scenario):
-    scenario = start_scenario("deadline")
+    # Every batch must go directly to all replicas. Under load, a small one would go to a zone
+    # relay, which needs the links that are cut here. Batches are small when the streams of two
+    # proxies share slots by chance, and skipped commands are submitted again.
+    scenario = start_scenario("deadline", "--set=protocol.forwarding_datagram_rate=1000000000")
     cluster = scenario.cluster
     for name in FOLLOWERS:
         cluster.inject_fault("network", LEADER, name, "--loss", 1)
