@@ -14,7 +14,8 @@ FREQUENT_CHECKPOINTS = ("--set", "storage.checkpoint_interval_bytes=65536")
 
 
 def create_target(start_cluster, source, *options):
-    target = start_cluster(*SINGLE_NODE, *options)
+    # With the default reserve, `restore` warns on a host with less than 16 GiB of free space.
+    target = start_cluster(*SINGLE_NODE, f"--set=storage.disk_reserve_bytes={1 << 28}", *options)
     target.stop()
     shutil.rmtree(target.directory / "data")
     copy_key(source.directory / "secrets/request-id.key", target)
