@@ -101,6 +101,17 @@ a follower with a full buffer casts no vote. They now pace the load by the repli
 Of their three minutes, over 90 s were the retries of all commands, most likely their disk reads on
 five replicas. They now also find every command in the log, so CI can retry one burst in 40.
 
+Scenario 19 stalled in 2 of 18 runs, both with skipped commands. Each proxy numbers its streams from
+a random start, so among three proxies with 1,333 connections each, two share slots of the stream
+table with a probability of 12%. The resubmitted remainders were small enough for a zone relay, which
+needs the links that the scenario cuts. It now keeps every batch on the direct path. A full
+write-ahead log was the wrong guess: no replica refused a batch, even with flushes delayed by up to 350 ms.
+
+With all three proxies forced into the same slots, scenario 18 with deadlines passed in 306 s instead
+of about 45 s. After the view change, a few connections got one reply per commit, which takes 1 s here,
+while the log did not grow. Their commands had probably executed already, beyond the resident records
+(pipelined-deferral.md). That is not fixed.
+
 The fast path of scenario 19 broke whenever the leader paused for 15 ms, because the proxy then chose a
 relay and sent no deadline. That timeout now follows `protocol.leader_timeout_ms`.
 
