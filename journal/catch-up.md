@@ -71,3 +71,17 @@ a time, lost.
 simulator's disks had been faster than its fetches. Acknowledgements after a gap waited behind the same 32 MiB. Now only one page
 is in the buffer while either is awaited (`FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit`, 1.66 s before and
 148 ms after, of which 80 ms drain the buffer). Neither change has been measured on a quiet host.
+
+## What remains of the collapse of `zone-return`
+
+Later runs still had gaps of 0.15 to 5.3 s, with the leader throttled for 4 to 8 s. After the kill, two current replicas are left, so every
+commit needs a [vote after a gap](gap-votes.md).
+
+| Suspect | Finding |
+|---|---|
+| The limit of the entries after a gap | Reproduced at a smaller scale: with memory for 1 s of the load and a longer fetch, commits resume after the kill, and none follows from 1.2 to 1.7 s after it (`KnownIssueCommitsStopOnceTheEntriesAfterAGapFillTheirMemory`). It is not confirmed that the real runs reach their limit of 4 s |
+| The throttle | Not reproduced. By the code, it then follows the one current follower, which is also a source of both fetches. Those no longer pause, because a replica with a gap never does |
+
+Neither has a small fix. A higher limit only trades memory for time, and `protocol.log_memory_bytes` already offers that. Removing it
+means joining the entries from the disk, which changes the replay of the write-ahead log. A pause of the fetches would spare that
+follower, but reach the limit sooner.

@@ -1,5 +1,7 @@
 // A replica with an intact disk catches up from the logs on its peers' disks.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/membership/membership_change.h"
 #include "simulation/membership_operator.h"
 #include "simulation/scenarios/scenario.h"
@@ -397,6 +399,30 @@ TEST_P(LogStreamScenario, FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit) {
   EXPECT_LT(world_.get_time() - start_time, 400ms);
   EXPECT_TRUE(has_gap(3) || has_gap(4));
   for (const ReplicaIndex index : {3, 4}) get_replica(index).get_disk().set_write_time_per_byte({});
+}
+
+// The entries after a gap stay in memory, here those of 1 s, until the fetch has filled the gap.
+TEST_P(LogStreamScenario, KnownIssueCommitsStopOnceTheEntriesAfterAGapFillTheirMemory) {
+  options_.replica.protocol.max_uncommitted_bytes = 2 << 20;
+  start_cluster_for_appends();
+  for (const ReplicaIndex index : {3, 4}) get_replica(index).crash();
+  append_entries_for(4s);
+  set_read_time_per_byte(1us);
+  for (const ReplicaIndex index : {3, 4}) get_replica(index).start();
+  append_entries_for(300ms);
+  get_replica(0).crash();
+  const auto count_commits_for = [&](Duration duration) {
+    const LogIndex commit_point = get_log(1).get_commit_point();
+    append_entries_for(duration);
+    return get_log(1).get_commit_point() - commit_point;
+  };
+  EXPECT_GT(count_commits_for(500ms), 300u);
+  append_entries_for(700ms);
+  const uint64_t commit_count = count_commits_for(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(commit_count, 0u), "commit_count");
+  EXPECT_TRUE(has_gap(3) && has_gap(4));
+  set_read_time_per_byte({});
+  commit_credits(1, "alice", 1);
 }
 
 TEST_P(LogStreamScenario, CatchUpYieldsWhileTheMajorityHasAnExecutionBacklog) {
