@@ -62,7 +62,40 @@ CPU priority of execution, and it encodes a whole segment in one burst. That was
 30149d7f gave the writer a low priority until half of its buffer was used, and a second thread from then on. In three runs of 25 s its
 p99 was 13, 21 and 178 ms (the last with steal time). With `log.always_compress`, which removes references and prefilling, it was 7.5, 12
 and 16 ms. So the priority is not the cause, and references are at most a part of it. That commit was reverted.
- The cause of the p99 is open.
+
+## The p99 against release 0.3.0
+
+Checked runs of `customer` had a p99 of 13 to 21 ms against 5 to 9 ms, and some ended in `OVERLOADED`. An experimental build of cd7ae363
+switched off each suspected change by itself. The runs were `cidrel bench --profile customer --warmup 8 --duration 20 --check off`,
+interleaved on one host. Steal time was at most 0.03 cores, except 0.14 and 0.19 in the runs marked with *. Four runs had `perf` attached.
+
+| Variant | p50 / p99 / p99.9 of each run, ms |
+|---|---|
+| 0.3.0 | 2.1 / 6.4 / 11\*; 2.0 / 4.0 / 5.4; 1.7 / 3.4 / 11 |
+| Defaults | 1.9 / 3.8 / 35; 1.8 / 5.0 / 16; 1.9 / 4.0 / 6.8 |
+| No early or aged retries | 1.7 / 4.7 / 28; 1.7 / 3.3 / 6.0 |
+| Prefilling in writes of 128 KiB | 1.7 / 3.6 / 6.0; 1.7 / 3.8 / 12 |
+| `log.retention_bytes = 500000000` | 1.5 / 3.2 / 4.9 |
+| `log.always_compress` | 1.6 / 5.0 / 38 |
+| The history writer and all low-priority threads at `SCHED_IDLE` | 1.7 / 3.3 / 4.9; 1.7 / 3.4 / 7.0 |
+| A passive follower that polls | 1.7 / 3.8 / 26 |
+| A pool of a fixed size | 1.5 / 3.1 / 4.3 |
+| Both of those | 2.0 / 7.5 / 14\*; 1.6 / 3.6 / 12 |
+| A fixed pool with two cores fewer | 1.8 / 4.3 / 7.5; 1.7 / 5.3 / 57 |
+
+**The regression of the p99 did not reproduce.** No run had an error or blocked execution. No variant differs from the defaults by more
+than the runs differ among themselves, so nothing was changed. The p99.9 may be worse than in 0.3.0.
+
+- **The disk did not cause the slow intervals.** In the 10 ms intervals whose p99 was over twice the usual one, the median and the
+  longest block request took about as long as in the others (0.1 and 0.5 to 0.7 ms), and prefilling wrote less. The checkpoint threads
+  used 0.1 to 0.2 cores more there.
+- **The host has about one idle core of 32.** So a small loss of CPU time can overload it. The checked runs with `OVERLOADED` had 0.06 to 1.2
+  cores of steal time. Two runs with 4 to 6 cores had a p50 of 14 and 16 s, with and without the check.
+- **Not separated:** the check's recorder, which shares the background cores, and work that starts late. In three checked runs the
+  latency began to rise about 22 s after the start of the load, and the unchecked ones above lasted only 28 s.
+
+The next candidate is `SCHED_IDLE`, whose two runs were among the best. It needs a test under overload, because execution can wait for
+those threads.
 
 ## Wrong guesses
 
