@@ -25,6 +25,25 @@ ReplicaMask find_connected_peers(const ReplicaContext& context) {
   });
 }
 
+// The unregistered peers that are known to exchange heartbeats with fewer replicas than a majority.
+// They cannot record an incarnation, so they will send no log.
+ReplicaMask find_isolated_peers(const ReplicaContext& context) {
+  ReplicaMask isolated_peers = 0;
+  for_each_replica(context.peers.get_all(), [&](ReplicaIndex replica) {
+    const Heartbeat& heartbeat = context.peers[replica].heartbeat;
+    const ReplicaMask receivers =
+        get_mask(context.self) | context.peers.select([&](const Peer& peer) {
+          return peer.is_alive(context.now.monotonic) &&
+                 contains_replica(peer.heartbeat.reachable_replicas, replica);
+        });
+    if (heartbeat.disk_state == DiskState::kUnregistered &&
+        count_replicas(heartbeat.reachable_replicas & receivers) < context.quorums.get_majority()) {
+      isolated_peers |= get_mask(replica);
+    }
+  });
+  return isolated_peers;
+}
+
 ReplicaMask find_complete_peers(const ReplicaContext& context) {
   return find_connected_peers(context) & context.peers.select([&](const Peer& peer) {
     const DiskState state = peer.heartbeat.disk_state;
@@ -201,11 +220,7 @@ ReplicaMask Replica::find_awaited_shutdown_peers() const {
 void Replica::report_disk_state(ReplicaStatus& status) const {
   const Quorums& quorums = context_.quorums;
   const bool is_complete = is_participating() || registration_;
-  // These reach too few replicas to record an incarnation, so they will send no log.
-  const ReplicaMask isolated_peers = context_.peers.select([&](const Peer& peer) {
-    return peer.heartbeat.disk_state == DiskState::kUnregistered &&
-           count_replicas(peer.heartbeat.reachable_replicas) < quorums.get_majority();
-  });
+  const ReplicaMask isolated_peers = find_isolated_peers(context_);
   ReplicaMask members = find_complete_peers(context_) | (is_complete ? get_mask(context_.self) : 0);
   if (count_replicas(members & ~isolated_peers) >= quorums.get_majority())
     members &= ~isolated_peers;

@@ -526,6 +526,21 @@ TEST_P(UnconfirmedDiskScenario, FourOfSevenReplicasWaitAfterAPowerLoss) {
   expect_resumption(write);
 }
 
+// Replicas 4 and 5 receive the heartbeats of four peers, but only three record their incarnations.
+TEST_P(UnconfirmedDiskScenario, OneWayPeerThatCannotRegisterDoesNotHideTheWait) {
+  options_.replica_count = 7;
+  start_cluster_with_credits();
+  crash_replicas({4, 5, 6});
+  reboot_replicas({0, 1, 2, 3});
+  get_network().add_rule({get_replica_mask(4), get_replica_mask(3)});
+  get_network().add_rule({get_replica_mask(5), get_replica_mask(0)});
+  get_network().partition_hosts(get_replica_mask(4), get_replica_mask(5));
+  reboot_replicas({4, 5});
+  expect_wait({0, 1, 2, 3});
+  EXPECT_EQ(get_disk_state(3), DiskState::kRegistered);
+  EXPECT_EQ(get_disk_state(4), DiskState::kUnregistered);
+}
+
 TEST_P(UnconfirmedDiskScenario, SingleReplicaNeedsNoConfirmation) {
   options_.replica_count = 1;
   start_cluster_with_credits();
