@@ -204,7 +204,13 @@ void accept_random_losses(Cluster& cluster, Workload& workload) {
   workload.stop();
   const ReplicaMask all = Quorums(cluster.get_options().replica_count).get_all_replicas();
   ReplicaMask absent = accept_random_loss(cluster, all);
-  if (cluster.get_world().get_random().draw_chance(0.3)) {
+  // While a replica is absent, a position that the source lacks never counts as lost, so no copy of
+  // its disk would become complete.
+  const auto is_source_with_gap = [&](ReplicaHost& replica) {
+    return contains_replica(absent, replica.get_index()) && replica.has_history_gap();
+  };
+  if (cluster.get_world().get_random().draw_chance(0.3) &&
+      std::ranges::none_of(cluster.get_replicas(), is_source_with_gap)) {
     absent = accept_random_loss(cluster, all & ~absent);
   }
   // An old disk may bring such a log back at any later time.

@@ -1,5 +1,7 @@
 // The operator's acceptance of a loss.
 
+#include <gtest/gtest-spi.h>
+
 #include "history/segment/segment_catalog.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -140,6 +142,33 @@ TEST_P(LossScenario, ResumesFromAReplicaWhoseLogInMemoryBeginsAfterItsCheckpoint
   world_.run_for(1s);
   accept_loss();
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "kept"}).balance, 1200);
+}
+
+TEST_P(LossScenario, KnownIssueEmptyDiskFetchesTheHistoryBeforeItVotesAfterAnAcceptedLoss) {
+  const auto does_transfer_wait_for_history = [&] {
+    ReplicaHost& replica = get_replica(4);
+    replica.wipe_disk();
+    replica.start();
+    bool has_waited = false;
+    wait_until("the recovery", [&] {
+      has_waited |= replica.get_node()->get_application().describe_transfer().ends_with(
+          "and the log before it");
+      return replica.is_normal();
+    });
+    wait_for_convergence();
+    return has_waited;
+  };
+  start_cluster();
+  commit_credits(0, "kept", 800);
+  EXPECT_FALSE(does_transfer_wait_for_history());
+  for (const ReplicaIndex index : {0, 1, 2}) get_replica(index).wipe_disk();
+  cluster_->start_all();
+  world_.run_for(1s);
+  accept_loss();
+  commit_credits(0, "kept", 800);
+  wait_for_convergence();
+  const bool has_waited = does_transfer_wait_for_history();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_waited), "has_waited");
 }
 
 TEST_P(LossScenario, AbsentReplicaCompletesAMajorityOfTheNewLog) {

@@ -1,5 +1,7 @@
 // Changes of the members and the versions. Replicas 0 to 2 found the cluster.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/membership/membership_change.h"
 #include "simulation/membership_operator.h"
 #include "simulation/scenarios/scenario.h"
@@ -193,6 +195,32 @@ TEST_P(MembershipScenario, DirectoryOfARemovedMemberDoesNotJoinUnderTheSameName)
   wait_for_convergence();
   EXPECT_EQ(get_replica(3).get_loss_count(), loss_count + 1);  // It has exited, and been emptied.
   EXPECT_EQ(get_replica(3).get_status().commit_position, Position{6});
+}
+
+TEST_P(MembershipScenario, KnownIssueRemovedFounderKeepsAProxyFromTheVoters) {
+  start_with_learners(3);
+  commit_change(*operator_->plan_voters({3, 4, 5}));
+  wait_for_convergence();
+  for (const HostIndex host : {0, 1, 2}) {
+    get_replica(host).crash();
+    commit_change(*plan_learner_removal(cluster_->get_membership(), get_host_name(host)));
+  }
+  get_network().partition_hosts(get_replica_mask(0), get_replica_mask(3, 4, 5));
+  get_replica(0).wipe_disk();
+  // Only some starts get no answer from the members, and assume generation 0.
+  while (!get_replica(0).get_node()) {
+    get_replica(0).crash();
+    get_replica(0).start();
+  }
+  cluster_->get_proxy(0).crash();
+  cluster_->get_proxy(0).start();
+  world_.run_for(5s);
+  const uint32_t generation = cluster_->get_membership().get_generation();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(cluster_->get_proxy(0).get_membership().get_generation(), generation),
+      "generation");
+  get_replica(0).crash();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 3);
 }
 
 TEST_P(MembershipScenario, EmptyLearnerIgnoresTheLogIdOfAVoterThatWasFormattedAgain) {
