@@ -223,6 +223,32 @@ transfer round, which is the case in which the load pauses. But a replica that h
 wait for normal replicas returned at once and that rule was skipped. The wait now demands one view (60227eb). The product still cannot catch up in that
 configuration until the load pauses. Seeds 1 to 100,000 then all passed and every probe fired, with medians of 1,186 commands and 11 view changes.
 
+### With changes of voters and versions
+
+The goal of 100,000 seeds was not reached: a seed takes 0.6 CPU-seconds, and the machine was saturated. No failure
+was a violation of safety.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| cd7ae363 | 1 to 22,000 | 9 |
+| 6541fbda | 1 to 400, 30,001 to 37,000, 130,001 to 135,000 | 0 |
+| 6541fbda | 451, found during the runs of seeded bugs | 1 |
+
+| Seeds | Failure | Cause | Outcome |
+|---|---|---|---|
+| 1646, 18374 | No commit, and no healthy replica names `confirm-disk` | A rebooted peer that received heartbeats but could not register counted as a further log | Fixed: only links in both directions count. 1646 then passed; 18374 has the same symptoms |
+| 3361, 14094, and 451 of 6541fbda | No commit for 20 s | Every reachable copy of a history entry is damaged. The transfer that the majority needs waits 4 s for each call to a partitioned peer, again and again | Open. Whether it ends later was not tested, and two scenarios with one partitioned peer did not reproduce it |
+| 3710 | The proxies never find the voters | A removed founder was restarted without end at generation 0. A proxy that hears any replica of its own generation looks for no other | Open, with an expected failure. The simulated operator no longer restarts a removed member |
+| 4987 | The new epoch does not begin | The simulator's own. It waited for a history gap to count as lost while a replica was absent | It repeats no `accept-loss` from such a source |
+| 6631 | 120 s of CPU time | A long run | It passes after 170 s |
+| 6890 | No commit for 20 s | A pending voter with an empty log asks only for a checkpoint. Its only source has none, and waits in its restart for that voter | Open |
+| 13921 | No fast path for 5 s | A follower's log is full, and its checkpoint is pending | Open, not diagnosed |
+
+Seeds or scenarios caught all 77 seeded bugs on 6541fbda. `complete-before-catching-up` still applied but no longer
+compiled, which the check in CI cannot see. With the method renamed it survived 450 seeds; it now also persists the
+disk state, and seed 82 catches it. Seed 451 seemed to catch two seeded bugs, but fails without them too. So a full
+run of `scripts/mutations`, which first requires 2,000 passing seeds, needs `CIDREL_SEED_COUNT=400`.
+
 ## Thirty minutes at 300,000/s
 
 Seed 1 with `disk`, 6 proxies, 3,000 connections and 60 s of retention, on one 32-vCPU machine:

@@ -39,8 +39,9 @@ The generator fell behind in all of them, so the times are upper bounds.
 | A planned switch to them, and back | 60,000/s | No error or violation. Longest gap 443 ms; the commands took 940 and 730 ms |
 | `kill -9` of all voters, then `accept-loss --voters` | 20,000/s, unchecked | The preview took 0.25 s, the confirmation 0.32 s, and the next commit 0.86 s |
 
-Scenarios catch all nine seeded bugs of the seal. Within 100 seeds or 45 s, random runs catch all but
-`entry-ignores-disk-id` and `gap-voter-acknowledges-seal`. The ten cases of `seal.pml` take 6 CPU-seconds.
+Scenarios catch the first nine seeded bugs of the seal. Within 100 seeds or 45 s, random runs catch all of those but
+`entry-ignores-disk-id` and `gap-voter-acknowledges-seal`, and also `learner-counted-in-quorum` and
+`removed-voter-discards-data`, which were added later. The ten cases of `seal.pml` take 6 CPU-seconds.
 
 ## Failures and wrong guesses
 
