@@ -7,7 +7,9 @@
 #include <bit>
 #include <cstring>
 
+#include "base/assert.h"
 #include "base/logging.h"
+#include "base/member_slot.h"
 #include "clock/software_clock.h"
 
 namespace cidrel {
@@ -157,7 +159,8 @@ const SocketAddress* UdpSocket::send_datagrams(std::span<const SocketAddress> de
     control.append_value(SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(datagram_size));
   control.append_source_address(*source_address_.load(std::memory_order_acquire));
   iovec vector{const_cast<char*>(datagrams.data()), datagrams.size()};
-  std::array<mmsghdr, kMaxReplicas> headers;
+  std::array<mmsghdr, kMaxMembers> headers;
+  CIDREL_ASSERT(destinations.size() <= headers.size(), "{} destinations", destinations.size());
   for (size_t index = 0; index < destinations.size(); ++index) {
     headers[index].msg_hdr = {.msg_name = const_cast<sockaddr*>(destinations[index].get_data()),
                               .msg_namelen = destinations[index].get_size(),

@@ -40,7 +40,7 @@ class UdpSocket {
   // AF_UNSPEC, the route decides again. Only one thread may call it.
   void set_source_address(const SocketAddress& address);
 
-  // Sends `datagrams`, each of `datagram_size` except the last, to each of at most kMaxReplicas
+  // Sends `datagrams`, each of `datagram_size` except the last, to each of at most kMaxMembers
   // `destinations`. A failure counts as loss. Returns a destination for which the kernel refused
   // `datagram_size`, or null.
   const SocketAddress* send_datagrams(std::span<const SocketAddress> destinations,

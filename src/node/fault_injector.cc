@@ -13,6 +13,12 @@ constexpr Duration kFileReadInterval = 200ms;
 // As in a real network, a call across a cut link is retransmitted until it times out.
 constexpr Duration kRetransmissionInterval = 200ms;
 
+// For one direction of a call.
+bool delivers_in_time(const LinkConditions& conditions, Duration call_timeout) {
+  return conditions.loss_probability < 1 &&
+         conditions.delay + conditions.jitter <= call_timeout / 2;
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(const Config& config, std::string node_name, EventLoop& loop,
@@ -84,14 +90,24 @@ Status FaultInjector::emulate_link(const std::string& sender, const std::string&
       const std::lock_guard lock(mutex_);
       conditions = plan_.get_link_conditions(sender, receiver);
     }
-    const Duration delay = conditions.delay + conditions.jitter;
-    if (conditions.loss_probability < 1 && delay <= kPeerCallTimeout / 2) {
-      std::this_thread::sleep_for(delay);
+    if (delivers_in_time(conditions, kPeerCallTimeout)) {
+      std::this_thread::sleep_for(conditions.delay + conditions.jitter);
       return {};
     }
     std::this_thread::sleep_for(kRetransmissionInterval);
   }
   return make_system_error(ETIMEDOUT, "an injected fault cuts {} from {}", sender, receiver);
+}
+
+FaultPlan FaultInjector::copy_plan() const {
+  const std::lock_guard lock(mutex_);
+  return plan_;
+}
+
+bool permits_call(const FaultPlan& plan, const std::string& caller, const std::string& callee,
+                  Duration timeout) {
+  return delivers_in_time(plan.get_link_conditions(caller, callee), timeout) &&
+         delivers_in_time(plan.get_link_conditions(callee, caller), timeout);
 }
 
 NodeId find_node_id(const std::vector<NodeConfig>& members, const std::string& name) {

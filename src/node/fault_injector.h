@@ -31,6 +31,8 @@ class FaultInjector {
   // direction stays cut for kPeerCallTimeout. TCP hides partial loss, reordering and duplication.
   Status emulate_request(const std::string& peer) const { return emulate_link(node_name_, peer); }
   Status emulate_response(const std::string& peer) const { return emulate_link(peer, node_name_); }
+  // Thread-safe.
+  FaultPlan copy_plan() const;
 
  private:
   void apply_plan();
@@ -46,6 +48,10 @@ class FaultInjector {
   FaultPlan plan_;  // Written under `mutex_` by the loop's thread.
   std::unique_ptr<TaskRunner> file_reader_;
 };
+
+// Whether `plan` lets a call between the two nodes return within `timeout`.
+bool permits_call(const FaultPlan& plan, const std::string& caller, const std::string& callee,
+                  Duration timeout);
 
 // Returns the ID that the node `name` has in datagrams. Any name but a member's is a proxy's.
 NodeId find_node_id(const std::vector<NodeConfig>& members, const std::string& name);

@@ -9,11 +9,12 @@
 namespace cidrel {
 
 std::optional<Membership> discover_membership(RpcClient& client, const Config& config,
-                                              Duration timeout) {
+                                              Duration timeout, const ReplicaFilter& filter) {
   std::vector<std::optional<Membership>> answers(config.replicas.size());
   std::vector<std::jthread> threads;
   threads.reserve(answers.size());
   for (size_t index = 0; index < answers.size(); ++index) {
+    if (filter && !filter(config.replicas[index].name)) continue;
     threads.emplace_back([&, index] {
       const Result<Bytes> answer =
           client.call(config.replicas[index].address, kMembershipMethod, {}, timeout);

@@ -14,10 +14,14 @@ namespace cidrel {
 inline constexpr std::string_view kMembershipMethod = "membership";
 inline constexpr Duration kDiscoveryTimeout = 500ms;
 
+// Whether the replica with that name may be called. An empty function admits all.
+using ReplicaFilter = std::function<bool(const std::string& name)>;
+
 // Returns the newest Membership among the replicas of `config`. Generation 0 counts only if all
 // that answer have it, and if the file begins with its voters: it may be a guess from a wrong file.
 std::optional<Membership> discover_membership(RpcClient& client, const Config& config,
-                                              Duration timeout = kDiscoveryTimeout);
+                                              Duration timeout = kDiscoveryTimeout,
+                                              const ReplicaFilter& filter = {});
 
 // Returns what the data directory of the replica `name` and the file say together. Without a stored
 // generation, that is generation 0 with `founder_count` voters, which may lack `name`.

@@ -17,6 +17,7 @@
 #include "net/thread_task_runner.h"
 #include "node/admin_client.h"
 #include "node/agreement_gate.h"
+#include "node/fault_file.h"
 #include "node/json_log_writer.h"
 #include "node/json_text.h"
 #include "node/loop_placement.h"
@@ -300,6 +301,19 @@ class NodeRuntime::Implementation {
     return membership_;
   }
 
+  // Blocks. Injected faults apply, also before `fault_injector_` exists.
+  std::optional<Membership> ask_replicas(RpcClient& client, const Config& config) const {
+    FaultPlan plan;
+    if (fault_injector_) {
+      plan = fault_injector_->copy_plan();
+    } else if (config_.enable_faults) {
+      if (const Result<FaultPlan> stored = read_fault_file(config_)) plan = *stored;
+    }
+    return discover_membership(client, config, kDiscoveryTimeout, [&](const std::string& name) {
+      return permits_call(plan, node_.name, name, kDiscoveryTimeout);
+    });
+  }
+
   // An empty directory asks first, because the file may list more than the founders.
   Result<Membership> wait_for_membership(const KeyRing& key_ring, const SocketAddress& address,
                                          std::optional<uint32_t> founder_count) {
@@ -313,7 +327,7 @@ class NodeRuntime::Implementation {
     std::unique_ptr<RpcServer> server;
     for (pollfd signals{signal_descriptor_.get(), POLLIN, 0}; signals.revents == 0;
          ::poll(&signals, 1, kDiscoveryInterval / 2ms)) {
-      Membership membership = discover_membership(client, config_).value_or(stored);
+      Membership membership = ask_replicas(client, config_).value_or(stored);
       if (membership.find_member(node_.name)) return membership;
       if (server) continue;
       const std::string reason = fmt::format(
@@ -346,7 +360,7 @@ class NodeRuntime::Implementation {
             if (!config.find_replica_index(member.name))
               config.replicas.push_back(find_member_config(config, member));
           }
-          *discovered = discover_membership(client, config);
+          *discovered = ask_replicas(client, config);
         },
         [this, discovered] {
           discovery_time_ = read_monotonic_time();

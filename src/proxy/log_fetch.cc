@@ -16,7 +16,7 @@ constexpr size_t kFramingBytesPerEntry = 160;
 
 }  // namespace
 
-LogFetch::LogFetch(const LogRange& range, Position tail, uint32_t max_bytes)
+LogFetch::LogFetch(const LogReadRange& range, Position tail, uint32_t max_bytes)
     : range_(range),
       required_position_(std::min(tail, range.from + (range.count - 1))),
       remaining_bytes_(max_bytes),

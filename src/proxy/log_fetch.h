@@ -13,12 +13,12 @@
 namespace cidrel {
 
 // What determines a LOG.READ's reply, besides the log.
-struct LogRange {
+struct LogReadRange {
   Position from;
   uint32_t count = 0;
   bool has_time = false;
   RespFormat format;
-  auto operator<=>(const LogRange&) const = default;
+  auto operator<=>(const LogReadRange&) const = default;
 };
 
 // Builds the RESP reply of one LOG.READ from one or more replicas' pages. It blocks, so it runs on
@@ -34,7 +34,7 @@ class LogFetch {
   };
 
   // The reply has the entries of `range` through `tail` at least, unless they exceed `max_bytes`.
-  LogFetch(const LogRange& range, Position tail, uint32_t max_bytes);
+  LogFetch(const LogReadRange& range, Position tail, uint32_t max_bytes);
 
   // Adds the entries that `replica` has. After any outcome but kComplete it may be called again.
   Outcome fetch_page(PeerRpcClient& client, ReplicaIndex replica, const CommandTable& commands);
@@ -56,7 +56,7 @@ class LogFetch {
  private:
   bool render_entries(ByteView entries, uint32_t entry_count, const CommandTable& commands);
 
-  const LogRange range_;
+  const LogReadRange range_;
   const Position required_position_;
   size_t remaining_bytes_;
   EncodedEntries entries_;

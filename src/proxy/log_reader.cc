@@ -287,7 +287,8 @@ void LogReader::join_group(MonotonicTime now, ClientId client_id, Read& read) {
   if (group->reply.bytes) answered_groups_.push_back(group);
 }
 
-LogReader::GroupPointer LogReader::find_or_create_group(MonotonicTime now, const LogRange& range) {
+LogReader::GroupPointer LogReader::find_or_create_group(MonotonicTime now,
+                                                        const LogReadRange& range) {
   GroupPointer& group = open_groups_[range];
   if (!group) {
     group = std::make_shared<Group>();
@@ -298,7 +299,7 @@ LogReader::GroupPointer LogReader::find_or_create_group(MonotonicTime now, const
 }
 
 // A range that ends at or before the tail has the same entries for every later reader.
-void LogReader::prefetch_pages(MonotonicTime now, LogRange range, Position tail,
+void LogReader::prefetch_pages(MonotonicTime now, LogReadRange range, Position tail,
                                size_t sequential_count) {
   if (range.count < kMinPrefetchedEntryCount || connections_.is_buffer_memory_low()) return;
   // A reader that stops must not have caused much more download than it has read.

@@ -51,7 +51,7 @@ class LogReader {
   static constexpr uint64_t kMinPageBytes = uint64_t{16} << 10;
 
   struct Group {
-    LogRange range;
+    LogReadRange range;
     Position tail;
     MonotonicTime prefetch_expiry_time;
     std::set<ClientId> readers;
@@ -80,7 +80,7 @@ class LogReader {
   using GroupSchedule = std::multimap<MonotonicTime, GroupPointer>;  // By the next attempt.
   struct Read {
     Connection* connection = nullptr;
-    LogRange range;
+    LogReadRange range;
     Duration block_duration{};
     MonotonicTime block_end_time = kNever;
     bool is_blocked = false;
@@ -100,7 +100,7 @@ class LogReader {
     MonotonicTime next_fetch_time;
     MonotonicTime last_use_time;
   };
-  // The key has LogRange::has_time.
+  // The key has LogReadRange::has_time.
   using FeedMap = std::map<std::pair<bool, RespFormat>, Feed>;
   struct Worker {
     bool is_busy = false;
@@ -118,7 +118,7 @@ class LogReader {
   uint64_t choose_page_bytes(const Group& group) const;
   void set_page_limit(Position from, uint64_t max_bytes);
   void advance_page_limit(MonotonicTime now, const Group& group);
-  FeedMap::iterator find_feed(const LogRange& range);
+  FeedMap::iterator find_feed(const LogReadRange& range);
   // Answers the read, or adds it to the feed's group. Returns false if it needs its own group.
   bool join_feed(MonotonicTime now, ClientId client_id, Read& read);
   void replace_feed_group(const GroupPointer& group, const GroupPointer& replacement);
@@ -126,8 +126,9 @@ class LogReader {
   void expire_feeds(MonotonicTime now);
   void add_reader(const GroupPointer& group, ClientId client_id, Read& read);
   void join_group(MonotonicTime now, ClientId client_id, Read& read);
-  GroupPointer find_or_create_group(MonotonicTime now, const LogRange& range);
-  void prefetch_pages(MonotonicTime now, LogRange range, Position tail, size_t sequential_count);
+  GroupPointer find_or_create_group(MonotonicTime now, const LogReadRange& range);
+  void prefetch_pages(MonotonicTime now, LogReadRange range, Position tail,
+                      size_t sequential_count);
   void drop_prefetch(const GroupPointer& group);
   Duration compute_overdue_age(const Group& group) const;
   bool is_responsive(ReplicaIndex source, const Submitter& submitter) const;
@@ -164,8 +165,8 @@ class LogReader {
   std::set<std::pair<Position, ClientId>> blocked_positions_;
   std::set<std::pair<MonotonicTime, ClientId>> block_end_times_;
   std::set<std::pair<MonotonicTime, ClientId>> timeout_times_;
-  std::map<LogRange, GroupPointer> open_groups_;  // Those that a reader may join.
-  std::vector<GroupPointer> prefetches_;          // The oldest first.
+  std::map<LogReadRange, GroupPointer> open_groups_;  // Those that a reader may join.
+  std::vector<GroupPointer> prefetches_;              // The oldest first.
   GroupSchedule scheduled_groups_;
   GroupSchedule scheduled_feed_groups_;  // They do not wait for consumers that are catching up.
   std::vector<GroupPointer> fetched_groups_;

@@ -18,12 +18,12 @@ constexpr size_t kFeedMemoryDivisor = 8;
 
 }  // namespace
 
-LogReader::FeedMap::iterator LogReader::find_feed(const LogRange& range) {
+LogReader::FeedMap::iterator LogReader::find_feed(const LogReadRange& range) {
   return feeds_.find({range.has_time, range.format});
 }
 
 bool LogReader::join_feed(MonotonicTime now, ClientId client_id, Read& read) {
-  const LogRange range = read.range;
+  const LogReadRange range = read.range;
   if (!read.may_use_feed) return false;
   auto entry = find_feed(range);
   if (entry == feeds_.end()) {
