@@ -1,28 +1,31 @@
 """Stores what a release wrote, and installs it under the binary being tested.
 
-    CIDREL_BINARY=RELEASED_BINARY python3 tests/cluster/release_fixture.py OUTPUT.tar.xz
+    CIDREL_BINARY=RELEASED_BINARY python3 tests/cluster/release_fixture.py RELEASE
 
-The file has one directory for each case, with `data/`, the request ID key and `expected.json`: the
-settings, every write with the reply that the release gave, and its last state hash. A killed
-cluster with `memory` durability also has `tails/`, and the case `archived` has `archive/` and
-`backup/`.
+The output, `release-RELEASE.tar.xz` beside this file, has one directory for each case, with
+`data/`, the request ID key and `expected.json`: the settings, every write with the reply that the
+release gave, and its last state hash. A killed cluster with `memory` durability also has `tails/`,
+and the case `archived` has `archive/` and `backup/`.
 """
 
 import contextlib
 import ctypes
+import functools
 import json
 import shutil
+import subprocess
 import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
-from harness import Cluster, reserve_port_range, run_command, wait_until
+from harness import BINARY, Cluster, reserve_port_range, run_command, wait_until
 from resp_client import RespClient
 
 SMALL_LIMITS = ("--proxies=1", "--set=storage.checkpoint_interval_bytes=65536",
                 "--set=proxy.request_timeout_ms=120000")
 DISCARDED_ID_ROUND_COUNT = 150
+FOUNDER_COUNT = 3
 
 
 def list_writes(first_round, end_round):
@@ -43,6 +46,21 @@ def list_writes(first_round, end_round):
             ["LEDGER.TRANSACTION", f"fee-{number}", "DEBIT", payer, "3", "CREDIT", "fees", "3"],
             ["REQUEST.CANCEL", f"cancelled-{number}"],
             ["LOG.APPEND", f"append-{number}", f"payload {number}"]]
+    return writes
+
+
+def list_version_2_writes(first_round, end_round):
+    """The writes that need execution version 2. Each round leaves a hold that is not due."""
+    writes = []
+    for number in range(first_round, end_round):
+        account, due_hold = f"card-{number % 5}", f"due-{number}"
+        writes += [
+            ["LEDGER.SETACCOUNT", f"account-{number}", account, "OVERDRAFT", "100000"],
+            ["LEDGER.DEBIT", f"forced-{number}", account, "7", "FORCE"],
+            ["LEDGER.HOLD", due_hold, account, "3", "EXPIRESAT", "100"],
+            ["LEDGER.HOLD", f"open-{number}", account, "4", "EXPIRESAT", "9000"],
+            ["LEDGER.EXPIRE", f"expire-{number}", "200", due_hold],
+            ["LEDGER.TRANSACTION", f"count-{number}", "INCREMENT", "daily", "1", "1", "10"]]
     return writes
 
 
@@ -107,6 +125,7 @@ class Recording:
             for index in range(len(names)):
                 shutil.copy(get_memory_tail_path(cluster, index), self.directory / f"tails/{index}")
         cluster.start()
+        self.expected.update(added_replica_count=len(names) - FOUNDER_COUNT)
         self.expected.update(cluster_id=cluster.read_config()["cluster_id"],
                              state_hash=self.wait_for_state_hash())
         (self.directory / "expected.json").write_text(json.dumps(self.expected))
@@ -171,7 +190,63 @@ def record_discarded_ids(recording):
     recording.store_cluster()
 
 
-def record_release(output_path):
+def record_changed_voters(recording):
+    """Ends with the voters 0, 1 and 3, and with the founder 2 as a learner."""
+    cluster = recording.cluster
+    recording.start("--replicas=3")
+    recording.commit_writes(list_writes(0, 40) + list_version_2_writes(0, 10))
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    cluster.run_with_config("member", "set-voters", "replica-0,replica-1,replica-3")
+    recording.commit_writes(list_writes(40, 60) + list_version_2_writes(10, 20))
+    recording.wait_for_state_hash()
+    recording.store_cluster()
+
+
+def record_replaced_disks(recording, names):
+    """A replaced disk of 0.4.0 lacks the file `membership`, which has the cluster's versions."""
+    cluster = recording.cluster
+    recording.start("--replicas=3")
+    recording.commit_writes(list_writes(0, 40) + list_version_2_writes(0, 10))
+    for name in names:
+        cluster.kill_nodes(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.start_node(name)
+        cluster.wait_until_ready()
+        wait_until(lambda: cluster.get_node_status(name)["state"] == "normal")
+    recording.commit_writes(list_writes(40, 60) + list_version_2_writes(10, 20))
+    recording.wait_for_state_hash()
+    recording.store_cluster()
+
+
+def record_gap_voter(recording):
+    """Only the leader and a follower that is still fetching its gap hold the last write."""
+    cluster = recording.cluster
+    recording.start("--replicas=3", "--enable-faults", "--set=protocol.log_memory_bytes=65536")
+    recording.commit_writes(list_writes(0, 20))
+    recording.wait_for_state_hash()
+    leader, (gap_voter, other_follower) = cluster.wait_for_leader(), cluster.list_followers()
+    cluster.stop_node(gap_voter)
+    recording.commit_writes([["LOG.APPEND", f"gap-{number}", "g" * 60000] for number in range(200)])
+    cluster.stop_node(other_follower)
+    cluster.inject_fault("network", leader, gap_voter, "--delay-us", 150000)
+    node = subprocess.Popen([BINARY, "replica", "--config", cluster.config_path, "--name",
+                             gap_voter], stderr=subprocess.PIPE, text=True)
+    try:
+        recording.commit_writes([["LEDGER.DEBIT", "after-gap", "payer-0", "1"]])
+    finally:
+        node.kill()
+    assert "gap_vote_started" in node.communicate()[1]
+    cluster.inject_fault("heal")
+    recording.expected.update(gap_voter=gap_voter)
+    recording.store_cluster()
+
+
+def get_fixture_path(release):
+    return Path(__file__).resolve().with_name(f"release-{release}.tar.xz")
+
+
+def record_release(release):
     with tempfile.TemporaryDirectory() as root:
         for durability in ("disk", "memory"):
             for ending in ("stopped", "killed"):
@@ -186,27 +261,37 @@ def record_release(output_path):
                     recording.store_cluster(is_killed=ending == "killed")
         with record_case(Path(root, "archived")) as recording:
             record_archive_and_backup(recording)
-        with record_case(Path(root, "discarded-ids")) as recording:
-            record_discarded_ids(recording)
+        later_cases = {"discarded-ids": record_discarded_ids} if release == "0.3.0" else {
+            "changed-voters": record_changed_voters,
+            "replaced-disk": functools.partial(record_replaced_disks, names=["replica-1"]),
+            "all-disks-replaced": functools.partial(
+                record_replaced_disks, names=["replica-0", "replica-1", "replica-2"]),
+            "gap-voter": record_gap_voter}
+        for case, record_cluster in later_cases.items():
+            with record_case(Path(root, case)) as recording:
+                record_cluster(recording)
         # The log segments are mostly zeros. As holes, they cost no time to extract.
         for path in Path(root).rglob("*"):
             if path.is_file() and path.stat().st_size > 0:
                 run_command("fallocate", "--dig-holes", path)
-        run_command("tar", "--create", "--xz", "--sparse", "--sort=name", "--file", output_path,
-                    "--directory", root, *sorted(path.name for path in Path(root).iterdir()))
+        run_command("tar", "--create", "--xz", "--sparse", "--sort=name",
+                    "--file", get_fixture_path(release), "--directory", root,
+                    *sorted(path.name for path in Path(root).iterdir()))
 
 
 def extract_case(release, case, directory):
     """Returns the directory of the case, and the content of its `expected.json`."""
-    with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
+    with tarfile.open(get_fixture_path(release)) as archive:
         archive.extractall(directory, [member for member in archive
                                        if Path(member.name).parts[0] == case])
     return directory / case, json.loads((directory / case / "expected.json").read_text())
 
 
-def prepare_cluster(cluster, case_directory, *options):
+def prepare_cluster(cluster, case_directory, *options, added_replica_count=0):
     """Leaves `cluster` configured with the key of the case, stopped, and without data."""
     cluster.start(*options)
+    for _ in range(added_replica_count):
+        cluster.run_with_directory("add-replica")
     cluster.stop()
     shutil.rmtree(cluster.directory / "data")
     shutil.copy(case_directory / "request-id.key", cluster.directory / "secrets")
@@ -217,7 +302,8 @@ def install_case(cluster, case_directory, expected):
     archive = case_directory / "installed-archive"
     has_archive = (case_directory / "archive").exists()
     prepare_cluster(cluster, case_directory, *expected["options"],
-                    *[f"--set=log.archive_dir={archive}"] * has_archive)
+                    *[f"--set=log.archive_dir={archive}"] * has_archive,
+                    added_replica_count=expected.get("added_replica_count", 0))
     if has_archive:
         shutil.rmtree(archive, ignore_errors=True)
         shutil.copytree(case_directory / "archive", archive)
@@ -229,4 +315,4 @@ def install_case(cluster, case_directory, expected):
 
 
 if __name__ == "__main__":
-    record_release(Path(sys.argv[1]).resolve())
+    record_release(sys.argv[1])

@@ -1,4 +1,4 @@
-"""Data directories, a backup and an archive that release 0.3.0 wrote; see release_fixture.py."""
+"""Data directories, backups and archives of 0.3.0 and later releases; see release_fixture.py."""
 
 
 import pytest
@@ -9,6 +9,7 @@ from resp_client import RespClient
 from test_backup import restore_replicas
 
 pytestmark = pytest.mark.release_only
+RELEASES = ("0.3.0", "0.4.0")
 
 
 def wait_for_state_hash(cluster, position):
@@ -40,10 +41,15 @@ def check_retries(cluster, expected, last_position):
         assert not any(client.call_pipeline([("REQUEST.GET", name) for name in discarded_ids]))
 
 
-@pytest.mark.parametrize("case", ["stopped-disk", "killed-disk", "stopped-memory", "killed-memory",
-                                  "archived", "discarded-ids"])
-def test_data_directories_open_whole(create_cluster, tmp_path, case):
-    case_directory, expected = extract_case("0.3.0", case, tmp_path)
+@pytest.mark.parametrize(("release", "case"), [
+    *[(release, case) for release in RELEASES for case in
+      ("stopped-disk", "killed-disk", "stopped-memory", "killed-memory", "archived")],
+    ("0.3.0", "discarded-ids"),
+    *[("0.4.0", case) for case in ("changed-voters", "replaced-disk", "gap-voter")],
+    pytest.param("0.4.0", "all-disks-replaced", marks=pytest.mark.xfail(
+        strict=True, reason="replaced disks of 0.4.0 lack the cluster's versions"))])
+def test_data_directories_open_whole(create_cluster, tmp_path, release, case):
+    case_directory, expected = extract_case(release, case, tmp_path)
     cluster = create_cluster()
     install_case(cluster, case_directory, expected)
     names = cluster.list_node_names("replicas")
@@ -68,8 +74,9 @@ def test_data_directories_open_whole(create_cluster, tmp_path, case):
 
 @pytest.mark.parametrize("sources", [("backup",), ("archive",), ("backup", "archive")],
                          ids="+".join)
-def test_backup_and_archive_restore_whole(create_cluster, tmp_path, sources):
-    case_directory, expected = extract_case("0.3.0", "archived", tmp_path)
+@pytest.mark.parametrize("release", RELEASES)
+def test_backup_and_archive_restore_whole(create_cluster, tmp_path, release, sources):
+    case_directory, expected = extract_case(release, "archived", tmp_path)
     source, target = create_cluster(), create_cluster()
     install_case(source, case_directory, expected)
     assert "intact" in run_cidrel("verify", case_directory / "backup").stdout
