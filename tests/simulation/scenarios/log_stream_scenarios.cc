@@ -441,6 +441,7 @@ TEST_P(LogStreamScenario, CatchUpYieldsWhileTheMajorityHasAnExecutionBacklog) {
   start_cluster_for_appends(8 << 20);
   get_replica(4).crash();
   append_entries_for(5s);
+  const LogIndex missed_index = get_log(0).get_commit_point();
   for (const ReplicaIndex index : {1, 2, 3})
     get_replica(index).delay_storage_queue(ReplicaHost::kRequests, 10s);
   append_entries_for(600ms);
@@ -449,6 +450,7 @@ TEST_P(LogStreamScenario, CatchUpYieldsWhileTheMajorityHasAnExecutionBacklog) {
   EXPECT_THAT(measure_longest_pause(), testing::AllOf(testing::Gt(450ms), testing::Lt(950ms)));
   get_replica(1).repair_hardware();
   EXPECT_LT(measure_longest_pause(), 450ms);
+  EXPECT_GT(get_log(4).get_commit_point().value, missed_index.value);
   get_replica(4).get_disk().set_write_time_per_byte({});
 }
 

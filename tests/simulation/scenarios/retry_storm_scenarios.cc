@@ -256,6 +256,14 @@ TEST_P(RetryStormScenario, BacklogThatShrinksIsNotRefused) {
   EXPECT_GT(outcomes.acknowledged_count, 2750);
 }
 
+TEST_P(RetryStormScenario, LoadAtNinetyPercentOfTheCapacityIsNotRefused) {
+  retry_timeout_.reset();
+  start_cluster_on_slow_disks();
+  const Outcomes outcomes = offer_load(1080, 8s);
+  EXPECT_EQ(outcomes.error_count, 0);
+  EXPECT_GT(outcomes.acknowledged_count, 8400);
+}
+
 TEST_P(RetryStormScenario, DuplicatesInSmallPipelinesCauseNoRefusalOfOtherClients) {
   expect_no_refusal_after_duplicates(8, {0, 0});
 }

@@ -124,13 +124,18 @@ class LongLogScenario : public Scenario {
     options_.replica.protocol.fixed_release_delay = 1ms;
     options_.replica.protocol.leader_timeout = 4s;
     options_.proxy.request_timeout = 60s;
-    options_.proxy.max_batch_spacing = 0ns;
+    if (!has_batch_spacing()) options_.proxy.max_batch_spacing = 0ns;
     // With the tiny prefixes, some of the counted credits would be deferred.
     options_.replica.dedup.collision_prefix_bits = DedupOptions().collision_prefix_bits;
     options_.replica.dedup.last_tier_prefix_bits = DedupOptions().last_tier_prefix_bits;
   }
 
-  // Each is a batch of its own. Odd ones go through proxy 1, and even ones through proxy 0.
+  static bool has_batch_spacing() { return GetParam() == 2; }
+  // Of the log of execute_without_quorum(). With spacing, commands share entries.
+  static uint64_t get_min_entry_count() { return has_batch_spacing() ? 80 : 200; }
+
+  // Without batch spacing, each is a batch of its own. Odd ones go through proxy 1, and even ones
+  // through proxy 0.
   void send_credits(Duration spacing, int count = kOutstandingCount) {
     for (int index = 0; index < count; ++index) {
       attempts_.push_back(&send_credit(index % 2, index));
@@ -165,7 +170,8 @@ class LongLogScenario : public Scenario {
 
   std::vector<const Attempt*> attempts_;
 };
-INSTANTIATE_TEST_SUITE_P(, LongLogScenario, testing::Values(1), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, LongLogScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
 
 TEST_P(LongLogScenario, S18_UncommittedCommandsOfACrashedLeaderTakeEffectOnce) {
   const RuleId cut = execute_without_quorum();
@@ -176,9 +182,11 @@ TEST_P(LongLogScenario, S18_UncommittedCommandsOfACrashedLeaderTakeEffectOnce) {
 }
 
 TEST_P(LongLogScenario, FourthLogRulesOutASuffixThatTwoFollowersHold) {
+  // The candidate would have fetched a suffix of fewer entries before the fourth log arrives.
+  options_.proxy.max_batch_spacing = 0ns;
   const RuleId cut = execute_without_quorum();
   for (const ReplicaIndex index : {1, 2}) {
-    ASSERT_GE(get_replica(index).get_status().last_index.value, 200u);
+    ASSERT_GE(get_replica(index).get_status().last_index.value, get_min_entry_count());
   }
   get_replica(0).crash();
   get_network().add_rule({.sources = get_replica_mask(4),
@@ -198,7 +206,7 @@ TEST_P(LongLogScenario, SuffixThatTwoOfThreeLogsHoldIsKept) {
   get_replica(0).crash();
   get_replica(4).crash();
   const RuleId resends = get_network().add_rule({.types = kMessageTypes<Submit>});
-  EXPECT_GE(wait_for_leader_after(View{0}).get_status().last_index.value, 200u);
+  EXPECT_GE(wait_for_leader_after(View{0}).get_status().last_index.value, get_min_entry_count());
   get_network().remove_rule(resends);
   get_network().remove_rule(cut);
   expect_each_credit_once();
@@ -224,9 +232,10 @@ TEST_P(LongLogScenario, FollowerCatchesUpOverASlowLossyLink) {
   get_network().remove_rule(isolation);
   get_network().set_conditions({.delay = 20ms, .loss_probability = 0.2});
   const MonotonicTime start_time = world_.get_time();
-  wait_until("the follower to catch up", [&] {
-    return get_replica(4).get_status().sync_point.value >= uint64_t{kOutstandingCount};
-  });
+  ASSERT_EQ(get_replica(0).get_status().commit_position.value, uint64_t{kOutstandingCount});
+  const LogIndex last_index = get_replica(0).get_status().last_index;
+  wait_until("the follower to catch up",
+             [&] { return get_replica(4).get_status().sync_point >= last_index; });
   EXPECT_LT(world_.get_time() - start_time, 2500ms);
   EXPECT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 0u);
   get_network().set_conditions({});
@@ -239,6 +248,7 @@ TEST_P(LongLogScenario, FollowerThatCommitsWaitForFillsALongLossyPath) {
   start_cluster();
   const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
   send_credits(100us, kMissedCount);
+  const LogIndex last_index = get_replica(0).get_status().last_index;
   get_replica(2).crash();
   get_replica(3).crash();
   get_network().remove_rule(isolation);
@@ -246,7 +256,7 @@ TEST_P(LongLogScenario, FollowerThatCommitsWaitForFillsALongLossyPath) {
   const MonotonicTime start_time = world_.get_time();
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, kMissedCount);
   EXPECT_LT(world_.get_time() - start_time, 2500ms);
-  EXPECT_GE(get_replica(4).get_status().sync_point.value, uint64_t{kMissedCount});
+  EXPECT_GE(get_replica(4).get_status().sync_point, last_index);
   EXPECT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 0u);
   get_network().set_conditions({});
 }

@@ -1,5 +1,7 @@
 // The commit path under load, where a relay in each zone gives groups of batches one deadline.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/types/batch_group.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -130,6 +132,17 @@ TEST_P(ZoneRelayScenario, ProxyLeavesARelayThatReachesNoOtherReplica) {
   world_.run_for(1500ms);
   EXPECT_EQ(routes_[kMaxReplicas], get_replica_mask(4));
   EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(ZoneRelayScenario, KnownIssueProxyStallsWheneverItRetriesAnIsolatedRelay) {
+  start_relays();
+  workload_->restrict_proxies(get_proxy_mask(0));
+  world_.run_for(100ms);
+  get_network().partition_hosts(get_replica_mask(1), get_replica_mask(0, 2, 3, 4));
+  ASSERT_LT(workload_->measure_longest_gap(200ms), 60ms);
+  const Duration longest_gap = workload_->measure_longest_gap(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_gap, 10ms), "longest_gap");
+  EXPECT_LT(longest_gap, 60ms);
 }
 
 TEST_P(ZoneRelayScenario, StalledLeaderMovesNoBatchToAnotherRelay) {
