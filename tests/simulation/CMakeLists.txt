@@ -11,7 +11,7 @@ math(EXPR job_count "2 + ${core_count} / 4")
 if(CIDREL_SANITIZERS)
   add_test(NAME simulator COMMAND simulator --count 20 --jobs ${job_count} --timeout 900)
 else()
-  add_test(NAME simulator COMMAND simulator --count 400 --jobs ${job_count} --require-coverage)
+  add_test(NAME simulator COMMAND simulator --count 500 --jobs ${job_count} --require-coverage)
 endif()
 set_tests_properties(simulator PROPERTIES PROCESSORS ${job_count})
 

@@ -111,6 +111,12 @@ void Cluster::exclude_attempts(size_t first_index, size_t end_index) {
   for (size_t index = first_index; index < end_index; ++index) history_[index].is_excluded = true;
 }
 
+void Cluster::erase_replies_after(MonotonicTime time) {
+  for (Attempt& attempt : history_) {
+    if (attempt.receive_time > time) attempt.reply.clear();
+  }
+}
+
 void Cluster::start_all() {
   for (Host* host : hosts_) host->start();
 }
@@ -154,7 +160,7 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
   served_log_ids_.insert(plan->lineage.id);
   // The new log uses the view numbers of an unrelated one again.
   if (get_epoch(plan->view) <= std::exchange(environment_.epoch, get_epoch(plan->view))) {
-    invariants_.emplace(world_, options_.replica_count);
+    invariants_.emplace(world_);
   }
   return std::ranges::all_of(voters, [&](MemberSlot voter) {
     if (contains_replica(unreachable, voter)) return true;
@@ -165,7 +171,7 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
 
 void Cluster::abandon_served_logs() {
   unrelated_log_ids_ = served_log_ids_;
-  invariants_.emplace(world_, options_.replica_count);
+  invariants_.emplace(world_);
 }
 
 bool Cluster::has_unrelated_log(const ReplicaHost& replica) const {

@@ -57,6 +57,8 @@ class Cluster {
   // Exempts attempts from the check, for a loss that the operator has accepted.
   // If the first is among them, the log may have entries that no attempt accounts for.
   void exclude_attempts(size_t first_index, size_t end_index);
+  // For a loss of the writes after `time`: the later replies become unknown outcomes.
+  void erase_replies_after(MonotonicTime time);
 
   void start_all();
   void set_archive_mounted(HostMask replicas, bool is_mounted);
@@ -67,7 +69,7 @@ class Cluster {
   // Call it after rolling all disks back. The invariants then cover only later logs.
   void abandon_served_logs();
   // Call it after a rollback that the replica itself cannot detect, which breaks its votes.
-  void reset_invariants() { invariants_.emplace(world_, options_.replica_count); }
+  void reset_invariants() { invariants_.emplace(world_); }
   // Whether the replica holds a log that the last accept_loss() knew nothing of. It must then stop.
   bool has_unrelated_log(const ReplicaHost& replica) const;
   void mark_log_unrelated(LogId id) { unrelated_log_ids_.insert(id); }
@@ -93,7 +95,7 @@ class Cluster {
   ClusterOptions options_;
   Network network_{world_};
   HostEnvironment environment_{world_, network_};
-  std::optional<InvariantChecker> invariants_{std::in_place, world_, options_.replica_count};
+  std::optional<InvariantChecker> invariants_{std::in_place, world_};
   SimulatedFileSystem archive_disk_{world_.get_scheduler()};
   std::vector<std::shared_ptr<MountableStore>> archive_stores_;
   std::deque<Attempt> history_;

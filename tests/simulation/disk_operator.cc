@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/voters.h"
+
 namespace cidrel::simulation {
 namespace {
 
@@ -11,7 +13,6 @@ constexpr Duration kPollInterval = 10ms;
 
 DiskOperator::DiskOperator(Cluster& cluster)
     : cluster_(cluster),
-      quorums_(cluster.get_options().replica_count),
       reaction_delay_(cluster.get_world().get_random().draw_log_uniform(10ms, 1s)) {
   if (!cluster.get_options().replica.protocol.trust_rebooted_disks) schedule_poll();
 }
@@ -27,7 +28,7 @@ bool DiskOperator::is_healthy(const ReplicaHost& replica) const {
 
 ReplicaMask DiskOperator::find_unhealthy_shutdown_peers() const {
   for (const ReplicaHost& replica : cluster_.get_replicas()) {
-    const ReplicaMask peers = replica.get_status().awaited_shutdown_peers;
+    const ReplicaMask peers = get_awaited_shutdown_hosts(replica);
     if (is_healthy(replica) && peers != 0 && (peers & healthy_replicas_.value_or(0)) == 0) {
       return peers;
     }
@@ -72,7 +73,7 @@ bool DiskOperator::is_wait_documented() const {
   uint32_t confirmed_count = 0;
   bool has_ambiguous_logs = false;
   for (ReplicaHost& replica : cluster_.get_replicas()) {
-    if (!is_healthy(replica)) continue;
+    if (!is_healthy(replica) || !is_voter(cluster_, replica)) continue;
     if (!replica.get_node()) return false;
     const ReplicaStatus status = replica.get_status();
     const DiskState state = status.disk_state;
@@ -81,12 +82,13 @@ bool DiskOperator::is_wait_documented() const {
     complete_count +=
         state == DiskState::kConfirmed || is_unconfirmed(state) || !replica.may_be_incomplete();
   }
-  const uint32_t majority = quorums_.get_majority();
+  const Quorums quorums = get_quorums(cluster_);
+  const uint32_t majority = quorums.get_majority();
   if (confirmed_count >= majority) return false;
   // The sizes at which spec/unconfirmed_logs.pml finds two sequences that may have committed.
   const bool may_be_ambiguous =
-      quorums_.get_replica_count() == 5 ||
-      (quorums_.get_replica_count() == 7 &&
+      quorums.get_replica_count() == 5 ||
+      (quorums.get_replica_count() == 7 &&
        cluster_.get_options().replica.protocol.fast_quorum == FastQuorum::kDesignated);
   return complete_count == majority ||
          (complete_count == majority + 1 && has_ambiguous_logs && may_be_ambiguous);

@@ -25,7 +25,6 @@ class DiskOperator {
   bool is_wait_documented() const;
 
   Cluster& cluster_;
-  Quorums quorums_;
   Duration reaction_delay_;
   std::optional<ReplicaMask> healthy_replicas_;
   MonotonicTime reaction_time_ = kNever;

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace cidrel::simulation {
+namespace {
+
+ReplicaIndex get_voter_index(const ReplicaHost& host) {
+  return host.get_membership().find_voter_index(host.get_name()).value();
+}
+
+}  // namespace
 
 void DiskStateChecker::record_message(ReplicaIndex source, const Message& message) {
   const ReplicaMask peers = quorums_.get_all_replicas() & ~get_mask(source);
@@ -23,11 +30,17 @@ void DiskStateChecker::record_message(ReplicaIndex source, const Message& messag
 }
 
 void DiskStateChecker::check_replica(const ReplicaHost& host, const ReplicaStatus& status) {
-  ReplicaRecord& record = replicas_.at(host.get_index());
+  ReplicaRecord& record = replicas_.at(get_voter_index(host));
   const DiskState state = status.disk_state;
   const DiskState previous_state = std::exchange(record.disk_state, state);
   const View previous_view = std::exchange(record.view, status.view);
-  if (is_unconfirmed(state) && !is_unconfirmed(previous_state) && !host.is_rebooted()) {
+  // The tokens in a seal may be those of an earlier boot.
+  const Membership& membership = host.get_membership();
+  const bool enters_after_reboot =
+      !std::exchange(record.has_entered, true) && membership.get_generation() > 0 &&
+      !host.has_issued_since_reboot(membership.voters[get_voter_index(host)].tokens);
+  if (is_unconfirmed(state) && !is_unconfirmed(previous_state) && !host.is_rebooted() &&
+      !enters_after_reboot) {
     world_.report_violation("{} is unconfirmed without a reboot", host.get_name());
   }
   if (state == DiskState::kRegistered && previous_state == DiskState::kUnregistered) {
@@ -53,7 +66,7 @@ void DiskStateChecker::check_replica(const ReplicaHost& host, const ReplicaStatu
 }
 
 void DiskStateChecker::check_registration(const ReplicaHost& host, const ReplicaStatus& status) {
-  ReplicaRecord& record = replicas_.at(host.get_index());
+  ReplicaRecord& record = replicas_.at(get_voter_index(host));
   if (status.incarnation <= record.normal_incarnation) {
     world_.report_violation("{} has registered incarnation {}, but has been normal with {}",
                             host.get_name(), status.incarnation, record.normal_incarnation);
@@ -69,9 +82,9 @@ void DiskStateChecker::check_registration(const ReplicaHost& host, const Replica
 }
 
 void DiskStateChecker::check_confirmation(const ReplicaHost& host, const ReplicaStatus& status) {
-  ReplicaRecord& record = replicas_.at(host.get_index());
+  ReplicaRecord& record = replicas_.at(get_voter_index(host));
   const View view = status.last_normal_view;
-  if (quorums_.get_leader(view) == host.get_index()) {
+  if (quorums_.get_leader(view) == get_voter_index(host)) {
     if (view <= record.adopted_view) {
       world_.report_violation("{} leads view {}, which its registration has adopted",
                               host.get_name(), view);
@@ -84,7 +97,7 @@ void DiskStateChecker::check_confirmation(const ReplicaHost& host, const Replica
 }
 
 void DiskStateChecker::check_incarnation(const ReplicaHost& host, const ReplicaStatus& status) {
-  ReplicaRecord& record = replicas_.at(host.get_index());
+  ReplicaRecord& record = replicas_.at(get_voter_index(host));
   record.highest_incarnation = std::max(record.highest_incarnation, status.incarnation);
   if (status.state != ReplicaState::kNormal) return;
   const uint64_t min_incarnation =

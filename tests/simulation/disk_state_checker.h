@@ -11,9 +11,11 @@ namespace cidrel::simulation {
 // Disk marks expose most rollbacks, so a wrong step would rarely lose a commit.
 class DiskStateChecker {
  public:
-  DiskStateChecker(World& world, uint32_t replica_count) : world_(world), quorums_(replica_count) {}
+  // For one generation.
+  DiskStateChecker(World& world, uint32_t voter_count) : world_(world), quorums_(voter_count) {}
 
   void record_message(ReplicaIndex source, const Message& message);
+  // `host` must be a voter.
   void check_replica(const ReplicaHost& host, const ReplicaStatus& status);
 
  private:
@@ -25,6 +27,7 @@ class DiskStateChecker {
   };
   struct ReplicaRecord {
     std::map<uint64_t, Evidence> evidence;  // By incarnation.
+    bool has_entered = false;
     DiskState disk_state = DiskState::kIncomplete;
     uint64_t highest_incarnation = 0;
     uint64_t normal_incarnation = 0;  // The highest with which it has been normal.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/segment/segment_catalog.h"
+#include "simulation/voters.h"
 
 namespace cidrel::simulation {
 namespace {
@@ -21,11 +22,16 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload,
       membership_operator_(membership_operator),
       world_(cluster.get_world()),
       random_(world_.get_random()),
-      quorums_(static_cast<uint32_t>(cluster.get_replicas().size())),
+      quorums_(membership_operator ? Quorums(cluster.get_replicas().size()) : get_quorums(cluster)),
       old_disks_(cluster),
       mean_gap_(random_.draw_log_uniform(4ms, 60ms)),
       max_duration_(random_.draw_choice({2, 4, 8}) * mean_gap_ + 40ms) {
   for (const Host* host : cluster.get_hosts()) hosts_ |= host->get_host_mask();
+  for (ReplicaHost& replica : cluster.get_replicas()) {
+    if (!membership_operator && !is_voter(cluster, replica)) continue;
+    voters_.push_back(&replica);
+    voter_hosts_ |= replica.get_host_mask();
+  }
   using Self = FaultInjector;
   const double probability = random_.draw_choice({0.15, 0.3, 0.5, 0.9});
   for (const Fault fault : {&Self::partition_network,
@@ -63,9 +69,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload,
   }
   if (random_.draw_chance(probability)) enabled_faults_.push_back(&Self::misconfigure_node);
   if (cluster.get_options().has_archive) enabled_faults_.push_back(&Self::unmount_archive);
-  // These take a host's index for its replica index.
-  for (const Fault fault :
-       {&Self::damage_only_executed_copy, &Self::restore_old_disk, &Self::misconfigure_node}) {
+  // These need fixed voters, so they occur between changes of the members.
+  for (const Fault fault : {&Self::damage_only_executed_copy, &Self::restore_old_disk}) {
     if (membership_operator_) std::erase(enabled_faults_, fault);
   }
   // Every run has a fault that can depose the leader.
@@ -182,7 +187,7 @@ HostMask FaultInjector::draw_replicas(const ReplicaHost& target, uint32_t max_co
   HostMask replicas = target.get_host_mask();
   const uint64_t count = random_.draw_between(1, std::max(max_count, 1u));
   while (count_replicas(replicas) < count) {
-    replicas |= random_.draw_element(cluster_.get_replicas()).get_host_mask();
+    replicas |= random_.draw_element(voters_)->get_host_mask();
   }
   return replicas;
 }
@@ -190,17 +195,15 @@ HostMask FaultInjector::draw_replicas(const ReplicaHost& target, uint32_t max_co
 HostMask FaultInjector::draw_peers(const ReplicaHost& target, uint32_t count) {
   HostMask peers = 0;
   while (count_replicas(peers) < count) {
-    peers |=
-        random_.draw_element(cluster_.get_replicas()).get_host_mask() & ~target.get_host_mask();
+    peers |= random_.draw_element(voters_)->get_host_mask() & ~target.get_host_mask();
   }
   return peers;
 }
 
 bool FaultInjector::may_lose_data(ReplicaHost& target) {
   if (membership_operator_) return membership_operator_->tolerates_loss(target);
-  const auto count = std::ranges::count_if(cluster_.get_replicas(), [&](ReplicaHost& replica) {
-    return &replica == &target || replica.may_be_incomplete();
-  });
+  const auto count = std::ranges::count_if(
+      voters_, [&](ReplicaHost* voter) { return voter == &target || voter->may_be_incomplete(); });
   return count <= quorums_.get_fault_limit();
 }
 
@@ -317,9 +320,11 @@ void FaultInjector::misconfigure_node(ReplicaHost& target) {
     });
     return;
   }
-  // The proxy's file lists only a prefix of the replicas, and a majority of those is partitioned
+  // The proxy's file lists only a prefix of the founders, and a majority of those is partitioned
   // from the other replicas.
-  const auto fault_limit = static_cast<uint32_t>(random_.draw_below(quorums_.get_fault_limit()));
+  const uint32_t founder_limit = Quorums(cluster_.get_options().replica_count).get_fault_limit();
+  if (founder_limit == 0) return;
+  const auto fault_limit = static_cast<uint32_t>(random_.draw_below(founder_limit));
   ProxyHost& proxy = random_.draw_element(cluster_.get_proxies());
   proxy.crash();
   proxy.override_replica_count(2 * fault_limit + 1);
@@ -368,7 +373,9 @@ void FaultInjector::restart_cleanly(ReplicaHost& target) {
 void FaultInjector::transfer_leadership(ReplicaHost& target) {
   ReplicaHost* leader = cluster_.find_leader();
   if (!leader || leader->is_paused()) return;
-  leader->transfer_leadership(leader == &target ? std::nullopt : std::optional(target.get_index()));
+  leader->transfer_leadership(leader == &target
+                                  ? std::nullopt
+                                  : leader->get_membership().find_voter_index(target.get_name()));
 }
 
 void FaultInjector::stall_disks(ReplicaHost& target) {
@@ -458,7 +465,7 @@ void FaultInjector::damage_only_executed_copy(ReplicaHost&) {
   // Once in a run, since other faults would break the sequence and so must pause.
   std::erase(enabled_faults_, &FaultInjector::damage_only_executed_copy);
   are_faults_suspended_ = true;
-  HostMask holders = quorums_.get_all_replicas() & ~leader->get_host_mask();
+  HostMask holders = voter_hosts_ & ~leader->get_host_mask();
   while (count_replicas(holders) >= quorums_.get_majority()) {
     ReplicaHost& replica = random_.draw_element(cluster_.get_replicas());
     if (&replica != leader) replica.crash();
@@ -500,8 +507,9 @@ void FaultInjector::damage_only_executed_copy(ReplicaHost&) {
     const RuleId rule = cluster_.get_network().add_rule(
         {.destinations = holders, .types = kAllMessageTypes & ~kMessageTypes<Probe>});
     for (ReplicaHost& replica : cluster_.get_replicas()) replica.start();
-    const auto has_caught_up = [=](ReplicaHost& replica) {
-      return (replica.get_host_mask() & holders) != 0 || is_far_beyond(replica, log_bytes);
+    const auto has_caught_up = [=, this](ReplicaHost& replica) {
+      return (replica.get_host_mask() & voter_hosts_ & ~holders) == 0 ||
+             is_far_beyond(replica, log_bytes);
     };
     schedule_when([=, this] { return std::ranges::all_of(cluster_.get_replicas(), has_caught_up); },
                   world_.get_time() + 1s, [=] { resume_holders(rule); });
@@ -521,9 +529,9 @@ void FaultInjector::damage_only_executed_copy(ReplicaHost&) {
   };
   const auto has_only_executed_copy = [=, this, log_bytes = get_leader_log_bytes()] {
     return is_far_beyond(*leader, log_bytes) &&
-           std::ranges::all_of(cluster_.get_replicas(), [&](const ReplicaHost& replica) {
-             return &replica == leader ||
-                    replica.get_status().commit_point < leader->get_status().commit_point;
+           std::ranges::all_of(voters_, [&](const ReplicaHost* voter) {
+             return voter == leader ||
+                    voter->get_status().commit_point < leader->get_status().commit_point;
            });
   };
   schedule_when(has_only_executed_copy, world_.get_time() + 1s, crash_holders);
@@ -534,7 +542,9 @@ void FaultInjector::damage_all_checkpoints(ReplicaHost&) {
   const ReplicaNodeOptions& options = cluster_.get_options().replica;
   // With a window, an open hold that reused an ID can depend on batch boundaries.
   if (options.history.retention_bytes > 0 || options.storage.dedup_retention.window_commands > 0 ||
-      std::ranges::any_of(cluster_.get_replicas(), &ReplicaHost::may_be_incomplete)) {
+      std::ranges::any_of(cluster_.get_replicas(), [this](ReplicaHost& replica) {
+        return (membership_operator_ || cluster_.is_member(replica)) && replica.may_be_incomplete();
+      })) {
     return;
   }
   for (ReplicaHost& replica : cluster_.get_replicas()) {
@@ -638,10 +648,9 @@ void FaultInjector::abort_recoveries(ReplicaHost& target) {
 // disk and recovers from the other replicas, while the target still holds its earlier log.
 void FaultInjector::supersede_view_change_log(ReplicaHost& target) {
   ReplicaHost* leader = cluster_.find_leader();
-  if (quorums_.get_fault_limit() < 2 || !leader || leader == &target || leader->is_paused() ||
-      !may_lose_data(*leader) || !leader->transfer_leadership(target.get_index())) {
-    return;
-  }
+  if (quorums_.get_fault_limit() < 2 || !leader || leader == &target || leader->is_paused()) return;
+  const auto successor = leader->get_membership().find_voter_index(target.get_name());
+  if (!successor || !may_lose_data(*leader) || !leader->transfer_leadership(successor)) return;
   std::erase(enabled_faults_, &FaultInjector::supersede_view_change_log);
   Network& network = cluster_.get_network();
   const HostMask others = hosts_ & ~leader->get_host_mask() & ~target.get_host_mask();

@@ -18,7 +18,8 @@ namespace cidrel::simulation {
 // leader.
 class FaultInjector {
  public:
-  // With a `membership_operator`, those promises hold for each generation.
+  // With a `membership_operator`, those promises hold for each generation. Without one, the voters
+  // must not change.
   FaultInjector(Cluster& cluster, Workload& workload,
                 MembershipOperator* membership_operator = nullptr);
 
@@ -99,6 +100,9 @@ class FaultInjector {
   Random& random_;
   Quorums quorums_;
   HostMask hosts_ = 0;
+  // The voters, or with a `membership_operator_` every replica, since each may become one.
+  std::vector<ReplicaHost*> voters_;
+  HostMask voter_hosts_ = 0;
   OldDiskTracker old_disks_;
   std::vector<Fault> enabled_faults_;
   Duration mean_gap_;

@@ -15,6 +15,20 @@ InvariantChecker::ReplicaRecord& InvariantChecker::get_record(const ReplicaHost&
   return record;
 }
 
+DiskStateChecker* InvariantChecker::find_disk_state_checker(const ReplicaHost& host) {
+  const Membership& membership = host.get_membership();
+  if (!host.get_node() || !membership.find_voter_index(host.get_name())) return nullptr;
+  if (membership.get_generation() > 0) {
+    const ReplicaStatus status = host.get_status();
+    if (status.state == ReplicaState::kLearning ||
+        get_generation(status.view) != membership.get_generation()) {
+      return nullptr;
+    }
+  }
+  return &disk_states_.try_emplace(membership.first_view, world_, membership.get_voter_count())
+              .first->second;
+}
+
 void InvariantChecker::check_replica(const ReplicaHost& host) {
   ReplicaRecord& record = get_record(host);
   ReplicaStatus status = host.get_status();
@@ -24,8 +38,8 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
     world_.trace("{} is {}", host.get_name(), describe_status(status));
   }
   // A host that has crashed during this poll reports the default status.
-  if (host.get_node() && host.get_membership().get_generation() == 0)
-    disk_states_.check_replica(host, status);
+  if (DiskStateChecker* checker = find_disk_state_checker(host))
+    checker->check_replica(host, status);
   record.status = std::move(status);
   if (record.status.state == ReplicaState::kDiverged) {
     world_.report_violation("{} has diverged: {}", host.get_name(), record.status.reason);
@@ -90,7 +104,8 @@ void InvariantChecker::check_digest(const ReplicaHost& host, ReplicaRecord& reco
 void InvariantChecker::check_message(const ReplicaHost& source, const Message& message) {
   const Membership& membership = source.get_membership();
   const uint32_t fault_limit = membership.get_voter_count() / 2;
-  if (membership.get_generation() == 0) disk_states_.record_message(source.get_index(), message);
+  if (DiskStateChecker* checker = find_disk_state_checker(source))
+    checker->record_message(*membership.find_voter_index(source.get_name()), message);
   if (const auto* log = std::get_if<ViewChangeLog>(&message)) {
     check_promise(source, log->view, true);
   } else if (const auto* ack = std::get_if<SyncAck>(&message)) {

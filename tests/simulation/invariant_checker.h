@@ -12,8 +12,7 @@ namespace cidrel::simulation {
 // which is usually long before a client could notice. Logs of different epochs are not compared.
 class InvariantChecker {
  public:
-  InvariantChecker(World& world, uint32_t replica_count)
-      : world_(world), disk_states_(world, replica_count) {}
+  explicit InvariantChecker(World& world) : world_(world) {}
 
   // Committed prefixes and state digests agree on all replicas and never change. No entry follows a
   // seal in its generation.
@@ -39,6 +38,8 @@ class InvariantChecker {
   };
 
   ReplicaRecord& get_record(const ReplicaHost& host);
+  // Null unless the process runs as a voter in the generation of its membership.
+  DiskStateChecker* find_disk_state_checker(const ReplicaHost& host);
   void check_committed_prefix(const ReplicaHost& host, ReplicaRecord& record);
   void record_commit(const ReplicaHost& host, View view, const LogPoint& point);
   void check_digest(const ReplicaHost& host, ReplicaRecord& record);
@@ -46,7 +47,7 @@ class InvariantChecker {
   ViewRecord& check_leader(const ReplicaHost& source, View view);
 
   World& world_;
-  DiskStateChecker disk_states_;  // For generation 0, whose replica indexes are host indexes.
+  std::map<View, DiskStateChecker> disk_states_;  // By the first view of the generation.
   VoteChecker votes_{world_};
   PerReplica<ReplicaRecord> replicas_;
   std::map<View, ViewRecord> views_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/voters.h"
+
 namespace cidrel::simulation {
 
 void change_view_on_slow_links(Cluster& cluster, Workload& workload) {
@@ -18,8 +20,8 @@ void change_view_on_slow_links(Cluster& cluster, Workload& workload) {
   for (const ReplicaHost& replica : cluster.get_replicas()) {
     view = std::max(view, replica.get_status().view);
   }
-  const Quorums quorums(cluster.get_options().replica_count);
-  cluster.get_replica(quorums.get_leader(view)).crash();
+  const Quorums quorums = get_quorums(cluster);
+  list_voters(cluster)[quorums.get_leader(view)]->crash();
   const auto has_new_majority = [&] {
     const ReplicaHost* successor = cluster.find_leader();
     if (!successor || successor->get_status().view <= view) return false;
@@ -31,8 +33,6 @@ void change_view_on_slow_links(Cluster& cluster, Workload& workload) {
   cluster.require("a view change on slow links", world.limit_test_rate(has_new_majority),
                   5s + 60 * delay);
   cluster.heal();
-  // Heartbeats in flight would make a replica look alive after the next phase has crashed it.
-  world.run_for(delay);
   workload.start();
   workload.require_progress(20);
 }
@@ -43,9 +43,10 @@ void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload) {
   network.partition_hosts(kAllReplicas, kAllReplicas);
   network.add_rule({.types = kMessageTypes<Submit>, .probability = random.draw_choice({0.0, 0.3})});
   cluster.get_world().run_for(2s);
-  const uint32_t fault_limit = Quorums(cluster.get_options().replica_count).get_fault_limit();
+  const uint32_t fault_limit = get_quorums(cluster).get_fault_limit();
+  std::vector<ReplicaHost*> voters = list_voters(cluster);
   for (uint64_t count = random.draw_between(0, fault_limit); count > 0; --count) {
-    random.draw_element(cluster.get_replicas()).crash();
+    random.draw_element(voters)->crash();
   }
   network.remove_all_rules();
   workload.require_progress(20);
@@ -55,11 +56,12 @@ void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload) {
 void fail_during_catch_up(Cluster& cluster, Workload& workload) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
-  const uint32_t fault_limit = Quorums(cluster.get_options().replica_count).get_fault_limit();
+  const uint32_t fault_limit = get_quorums(cluster).get_fault_limit();
+  std::vector<ReplicaHost*> voters = list_voters(cluster);
   const auto crash_replicas_except = [&](ReplicaMask spared) {
     ReplicaMask crashed = 0;
     while (count_replicas(crashed) < fault_limit) {
-      crashed |= random.draw_element(cluster.get_replicas()).get_host_mask() & ~spared;
+      crashed |= random.draw_element(voters)->get_host_mask() & ~spared;
     }
     for_each_replica(crashed, [&](ReplicaIndex index) { cluster.get_replica(index).crash(); });
     return crashed;
@@ -105,9 +107,8 @@ void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
   World& world = cluster.get_world();
   Random& random = world.get_random();
   disk_operator.set_healthy_replicas(0);
-  std::vector<ReplicaHost*> running;
-  for (ReplicaHost& replica : cluster.get_replicas()) running.push_back(&replica);
-  while (running.size() > Quorums(cluster.get_options().replica_count).get_majority()) {
+  std::vector<ReplicaHost*> running = list_voters(cluster);
+  while (running.size() > get_quorums(cluster).get_majority()) {
     ReplicaHost* replica = random.draw_element(running);
     replica->crash();
     std::erase(running, replica);

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "simulation/voters.h"
+
 namespace cidrel::simulation {
 
 OldDiskTracker::OldDiskTracker(Cluster& cluster) : cluster_(cluster) {
   for (ReplicaHost& replica : cluster.get_replicas()) {
     images_[replica.get_index()] = {replica.get_disk().copy_image(), {0, WalSequence{1}}};
+    take_image(replica);
     // A snapshot of a sole voter holds all disks of its generation, so its return is a restore.
-    if (cluster.get_options().replica_count == 1 && replica.get_index() == 0) continue;
+    if (cluster.get_membership().get_voter_count() == 1 && is_voter(cluster, replica)) continue;
     snapshots_[replica.get_index()] = {images_[replica.get_index()].disk};
   }
 }
@@ -22,13 +25,15 @@ void OldDiskTracker::take_image(ReplicaHost& replica) {
 }
 
 bool OldDiskTracker::is_image_detectable(const ReplicaHost& replica) const {
+  const auto index = cluster_.get_membership().find_voter_index(replica.get_name());
+  if (!index) return false;
   uint32_t recorder_count = 0;
-  for (ReplicaHost& recorder : cluster_.get_replicas()) {
-    recorder_count += !recorder.may_be_incomplete() &&
-                      recorder.read_stored_metadata().peer_marks[replica.get_index()] >
-                          images_[replica.get_index()].mark;
+  for (ReplicaHost* recorder : list_voters(cluster_)) {
+    recorder_count +=
+        !recorder->may_be_incomplete() &&
+        recorder->read_stored_metadata().peer_marks[*index] > images_[replica.get_index()].mark;
   }
-  return recorder_count >= Quorums(cluster_.get_options().replica_count).get_majority();
+  return recorder_count >= get_quorums(cluster_).get_majority();
 }
 
 bool OldDiskTracker::restore_image(ReplicaHost& replica) {

@@ -24,16 +24,18 @@ void ReadBarrierChecker::begin_barrier() {
 }
 
 void ReadBarrierChecker::sample_next_replica() {
+  if (!is_running_) return;
   World& world = cluster_.get_world();
   world.get_scheduler().schedule_after(300us, [this] { sample_next_replica(); });
-  const ReplicaHost& replica = cluster_.get_replicas()[samples_.size()];
+  if (samples_.empty()) voters_ = cluster_.get_membership().list_voter_slots();
+  const ReplicaHost& replica = cluster_.get_replica(voters_[samples_.size()]);
   ReplicaProgress& sample = samples_.emplace_back();
   if (ReplicaNode* node = replica.get_node()) {
     const StateSummary& summary = node->get_application().get_committed_summary();
     sample = {replica.get_status(), summary.point.index};
     sample.status.commit_position = summary.position;
   }
-  if (samples_.size() < cluster_.get_replicas().size()) return;
+  if (samples_.size() < voters_.size()) return;
   const Result<Position> position = barrier_.find_position(std::exchange(samples_, {}));
   if (!position) return;
   if (*position < acknowledged_position_) {

@@ -303,6 +303,8 @@ void ReplicaHost::force_membership(const Membership& membership) {
 std::optional<EntryTokens> ReplicaHost::issue_tokens() {
   if (!get_node() || is_paused()) return std::nullopt;
   const Result<EntryTokens> tokens = node_->get_generations().issue_tokens();
+  // Until the disk is confirmed, a restart of the process counts as the reboot again.
+  if (tokens && !is_rebooted_) issued_boot_ids_.insert(tokens->boot_id);
   return tokens ? std::optional(*tokens) : std::nullopt;
 }
 
@@ -319,6 +321,7 @@ void ReplicaHost::lose_power() {
   disk_.lose_power();
   crash();
   reset_monotonic_clock();
+  issued_boot_ids_.clear();
   is_rebooted_ = true;
   is_confirmed_by_operator_ = false;
   if (options_.durability == Durability::kMemory) record_loss();
@@ -349,6 +352,7 @@ void ReplicaHost::restore_disk(DiskImage image, RestoreEvidence evidence) {
   if (evidence == RestoreEvidence::kInodeNumbers) image.inode_numbers.clear();
   if (evidence != RestoreEvidence::kHighWaterMark) disk_.erase_shared_memory("cidrel-mark-");
   is_rebooted_ |= evidence != RestoreEvidence::kHighWaterMark;
+  if (evidence != RestoreEvidence::kHighWaterMark) issued_boot_ids_.clear();
   rollback_evidence_ = evidence;
   is_confirmed_by_operator_ = false;
   disk_.restore_image(image);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "ledger/ledger.h"
 #include "replica/replica_node.h"
@@ -89,6 +90,9 @@ class ReplicaHost final : public Host {
   uint64_t get_loss_count() const { return loss_count_; }
   // Whether confirm_disk() or accept_loss() was called since the last reboot.
   bool is_confirmed_by_operator() const { return is_confirmed_by_operator_; }
+  bool has_issued_since_reboot(const EntryTokens& tokens) const {
+    return issued_boot_ids_.contains(tokens.boot_id);
+  }
   bool has_flipped_bits() const { return !damaged_files_.empty(); }
   // Each is true from the fault until the replica takes part with a durably confirmed disk.
   bool is_rebooted() const { return is_rebooted_; }
@@ -147,6 +151,7 @@ class ReplicaHost final : public Host {
   bool is_confirmed_by_operator_ = false;
   std::optional<RestoreEvidence> rollback_evidence_;
   WalSequence recovery_end_sequence_;
+  std::set<uint64_t> issued_boot_ids_;
   uint64_t loss_count_ = 0;
   std::vector<DamagedFile> damaged_files_;
   MonotonicTime next_history_check_time_;

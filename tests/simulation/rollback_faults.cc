@@ -126,7 +126,7 @@ void FaultInjector::commit_and_roll_back(ReplicaHost& target, HostMask lagging_p
 // Cuts off the replicas that hold what `target` has forgotten, at some stage of its return.
 void FaultInjector::hide_forgotten_commits(ReplicaHost& target, HostMask lagging_peers) {
   Network& network = cluster_.get_network();
-  const HostMask holders = quorums_.get_all_replicas() & ~lagging_peers & ~target.get_host_mask();
+  const HostMask holders = voter_hosts_ & ~lagging_peers & ~target.get_host_mask();
   // A restart erases a proxy's disk marks, and the newest ones of a replica.
   if (random_.draw_chance(0.9)) restart_hosts(kAllProxies, 0);
   restart_hosts(random_.draw_choice({HostMask{0}, HostMask{0}, holders, holders | lagging_peers}),

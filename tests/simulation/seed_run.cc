@@ -9,6 +9,7 @@
 #include "simulation/history_damage_counter.h"
 #include "simulation/lasting_faults.h"
 #include "simulation/read_barrier_checker.h"
+#include "simulation/voters.h"
 
 namespace cidrel::simulation {
 namespace {
@@ -87,7 +88,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   return options;
 }
 
-WorkloadOptions draw_workload_options(Random& random) {
+WorkloadOptions draw_workload_options(Random& random, bool has_ordered_ids) {
   return {.client_count = static_cast<uint32_t>(random.draw_between(3, 12)),
           .max_pipeline_depth = random.draw_choice({1u, 2u, 4u, 8u}),
           .think_time = random.draw_log_uniform(10us, 500us),
@@ -102,7 +103,8 @@ WorkloadOptions draw_workload_options(Random& random) {
                   .log_read_probability = random.draw_choice({0.0, 0.02, 0.1}),
                   .repeat_probability = random.draw_choice({0.02, 0.1, 0.3}),
                   .settlement_probability = 0.25,
-                  .account_padding_bytes = random.draw_choice<uint64_t>({0, 100})}};
+                  .account_padding_bytes = random.draw_choice<uint64_t>({0, 100}),
+                  .has_ordered_ids = has_ordered_ids}};
 }
 
 void configure_machines(Cluster& cluster, Random& random) {
@@ -146,13 +148,13 @@ void run_with_faults(Cluster& cluster, FaultInjector& faults, uint64_t command_c
 ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
-  const Quorums quorums(cluster.get_options().replica_count);
+  const Quorums quorums = get_quorums(cluster);
   cluster.get_network().remove_all_rules();
   ReplicaMask absent = 0;
   uint32_t complete_count = 0;
   // Without a complete disk among those present, each absent replica has an unrelated log.
   const double survival_probability =
-      candidates == quorums.get_all_replicas() ? random.draw_choice({0.0, 0.7, 0.7}) : 0;
+      candidates == get_voter_hosts(cluster) ? random.draw_choice({0.0, 0.7, 0.7}) : 0;
   for (ReplicaHost& replica : cluster.get_replicas()) {
     replica.repair_hardware();
     replica.repair_configuration();
@@ -172,14 +174,14 @@ ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
   }
   const RuleId isolation = cluster.get_network().isolate_hosts(absent);
   const auto is_present = [&](ReplicaHost& replica) {
-    return !contains_replica(absent, replica.get_index());
+    return is_voter(cluster, replica) && !contains_replica(absent, replica.get_index());
   };
   auto present = cluster.get_replicas() | std::views::filter(is_present);
   for (ReplicaHost& replica : present) replica.start();
   world.run_for(600ms);
   // accept-loss refuses a disk whose clean shutdown has named only absent replicas.
   for (ReplicaHost& replica : present) {
-    const ReplicaMask peers = replica.get_status().awaited_shutdown_peers;
+    const ReplicaMask peers = get_awaited_shutdown_hosts(replica);
     if (peers == 0 || (peers & ~absent) != 0) continue;
     replica.wipe_disk();
     replica.start();
@@ -194,6 +196,13 @@ ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
              !replica.may_be_incomplete();
     });
   });
+  for (const Member& learner : std::vector(cluster.get_membership().learners)) {
+    ReplicaHost& replica = cluster.get_replica(learner.slot);
+    replica.start();
+    if (!cluster.has_unrelated_log(replica)) continue;
+    replica.wipe_disk();
+    replica.start();
+  }
   cluster.get_network().remove_rule(isolation);
   return absent;
 }
@@ -202,7 +211,7 @@ ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
 // nothing of it. The operator replaces the disks of the replicas that stop.
 void accept_random_losses(Cluster& cluster, Workload& workload) {
   workload.stop();
-  const ReplicaMask all = Quorums(cluster.get_options().replica_count).get_all_replicas();
+  const ReplicaMask all = get_voter_hosts(cluster);
   ReplicaMask absent = accept_random_loss(cluster, all);
   // While a replica is absent, a position that the source lacks never counts as lost, so no copy of
   // its disk would become complete.
@@ -268,18 +277,17 @@ void restrict_faults(Cluster& cluster, DiskOperator& disk_operator, HostMask hea
 void require_majority_progress(Cluster& cluster, Workload& workload, DiskOperator& disk_operator) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
+  std::vector<ReplicaHost*> voters = list_voters(cluster);
   const uint32_t complete_count =
-      cluster.get_options().replica_count -
-      std::ranges::count_if(cluster.get_replicas(), &ReplicaHost::may_be_incomplete);
-  const bool has_further_replica =
-      !cluster.get_options().replica.protocol.trust_rebooted_disks &&
-      std::ranges::any_of(cluster.get_replicas(), &ReplicaHost::is_rebooted) &&
-      random.draw_chance(0.4);
-  uint32_t healthy_count = Quorums(cluster.get_options().replica_count).get_majority();
+      voters.size() - std::ranges::count_if(voters, &ReplicaHost::may_be_incomplete);
+  const bool has_further_replica = !cluster.get_options().replica.protocol.trust_rebooted_disks &&
+                                   std::ranges::any_of(voters, &ReplicaHost::is_rebooted) &&
+                                   random.draw_chance(0.4);
+  uint32_t healthy_count = get_quorums(cluster).get_majority();
   if (has_further_replica && healthy_count < complete_count) ++healthy_count;
   HostMask healthy_hosts = 0;
   while (count_replicas(healthy_hosts) < healthy_count) {
-    ReplicaHost& replica = random.draw_element(cluster.get_replicas());
+    ReplicaHost& replica = *random.draw_element(voters);
     if (!replica.may_be_incomplete()) healthy_hosts |= replica.get_host_mask();
   }
   ProxyHost& proxy = random.draw_element(cluster.get_proxies());
@@ -306,12 +314,12 @@ void require_majority_progress(Cluster& cluster, Workload& workload, DiskOperato
 void require_normal_replicas(Cluster& cluster) {
   // A replica that was cut off is still normal in its old view when the partition ends.
   const auto are_replicas_normal = [&] {
-    return std::ranges::all_of(cluster.get_replicas(), &ReplicaHost::is_normal) &&
-           std::ranges::all_of(cluster.get_replicas(), [&](const ReplicaHost& replica) {
-             const ReplicaStatus status = replica.get_status();
-             return status.view == cluster.get_replica(0).get_status().view &&
-                    status.disk_state == DiskState::kConfirmed;
-           });
+    const std::vector<ReplicaHost*> voters = list_voters(cluster);
+    return std::ranges::all_of(voters, [&](const ReplicaHost* voter) {
+      const ReplicaStatus status = voter->get_status();
+      return voter->is_normal() && status.view == voters.front()->get_status().view &&
+             status.disk_state == DiskState::kConfirmed;
+    });
   };
   cluster.require("every replica to be normal and confirmed",
                   cluster.get_world().limit_test_rate(are_replicas_normal), 20s);
@@ -329,57 +337,106 @@ void require_full_recovery(Cluster& cluster, Workload& workload, DiskOperator& d
   for (Host* host : cluster.get_hosts()) host->set_scheduling_delays(1us, 20us);
   require_normal_replicas(cluster);
   workload.require_progress(20);
-  const ClusterOptions& options = cluster.get_options();
-  if (options.replica.protocol.ordering == Ordering::kDeadline && options.replica_count > 1) {
+  if (cluster.get_options().replica.protocol.ordering == Ordering::kDeadline &&
+      cluster.get_membership().get_voter_count() > 1) {
     const uint64_t target = cluster.count_fast_commits() + 20;
     cluster.require("the fast path", [&] { return cluster.count_fast_commits() >= target; }, 5s);
   }
 }
 
-SeedResult finish_run(Cluster& cluster, Workload& workload, const FaultInjector& faults,
+// The phases that need fixed voters.
+void run_fault_phases(Cluster& cluster, Workload& workload, FaultInjector& faults,
+                      DiskOperator& disk_operator,
+                      std::optional<ReadBarrierChecker>& read_barrier_checker) {
+  World& world = cluster.get_world();
+  Random& random = world.get_random();
+  const ReplicaNodeOptions& options = cluster.get_options().replica;
+  const bool has_peers = cluster.get_membership().get_voter_count() > 1;
+  if (has_peers && random.draw_chance(0.15)) {
+    run_with_faults(cluster, faults, random.draw_log_uniform(10, 500));
+    accept_random_losses(cluster, workload);
+  }
+  read_barrier_checker.emplace(cluster);
+  run_with_faults(cluster, faults, kCommandsUnderFaults);
+  if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
+  if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
+  if (!world.get_violation() && has_peers && random.draw_chance(0.2)) {
+    const bool has_small_logs = options.wal.max_bytes < WalOptions().max_bytes;
+    (has_small_logs ? fill_logs_with_uncommitted_entries : change_view_on_slow_links)(cluster,
+                                                                                      workload);
+  }
+  if (!world.get_violation() && has_peers && random.draw_chance(0.1)) {
+    reboot_beside_down_replicas(cluster, workload, disk_operator);
+  }
+  if (!world.get_violation() && has_peers && options.wal.catch_up_bytes > 0 &&
+      options.protocol.log_memory_bytes < 256 << 10 && random.draw_chance(0.7)) {
+    require_normal_replicas(cluster);
+    fail_during_catch_up(cluster, workload);
+    run_with_faults(cluster, faults, 50);
+    if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
+    if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
+  }
+  if (!world.get_violation() && random.draw_chance(0.15)) slow_down_all_commits(cluster, workload);
+}
+
+SeedResult finish_run(Cluster& cluster, Workload& workload,
+                      std::initializer_list<const FaultInjector*> injectors,
                       const HistoryDamageCounter& damage_counter) {
   World& world = cluster.get_world();
   workload.stop();
   if (cluster.wait_for_convergence()) cluster.verify_history();
   // A repair from peers would hide that the write-ahead log has dropped referenced commands.
-  if (!faults.has_damaged_files() && damage_counter.get_count() > 0) {
+  if (std::ranges::none_of(injectors, &FaultInjector::has_damaged_files) &&
+      damage_counter.get_count() > 0) {
     world.report_violation("a history segment was damaged, although no fault damaged a file");
   }
+  uint64_t fault_count = 0;
+  for (const FaultInjector* injector : injectors) fault_count += injector->get_fault_count();
   return {world.get_violation(),
           workload.get_acknowledged_count(),
           std::max<size_t>(cluster.get_view_count(), 1) - 1,
-          faults.get_fault_count(),
+          fault_count,
           world.get_scheduler().get_event_count(),
           world.get_elapsed_time()};
 }
 
-// Cuts the voters off, and resumes on three learners.
+// Cuts the voters off, and resumes on three learners. Every reply must survive that preceded the
+// last entry that a learner has.
 void lose_region(Cluster& cluster, Workload& workload, MembershipOperator& membership_operator) {
+  World& world = cluster.get_world();
   const std::vector<Member> learners = cluster.get_membership().learners;
   const std::vector<HostIndex> standby{learners[0].slot, learners[1].slot, learners[2].slot};
+  if (!cluster.require("a leader", [&] { return cluster.find_leader() != nullptr; })) return;
+  const MonotonicTime replicated_time = world.get_time();
+  const LogIndex last_index = cluster.find_leader()->get_status().last_index;
+  cluster.require("a learner to have the leader's log", [&] {
+    return std::ranges::any_of(standby, [&](HostIndex host) {
+      return cluster.get_replica(host).get_status().commit_point >= last_index;
+    });
+  });
   cluster.get_network().isolate_hosts(get_mask(standby[0]) | get_mask(standby[1]) |
                                       get_mask(standby[2]));
   workload.require_progress(10);
   workload.stop();
-  if (!membership_operator.force_voters(standby))
-    cluster.get_world().report_violation("accept-loss was refused");
-  cluster.get_world().run_for(cluster.get_world().get_random().draw_log_uniform(10us, 200ms));
+  if (!membership_operator.force_voters(standby)) world.report_violation("accept-loss was refused");
+  world.run_for(world.get_random().draw_log_uniform(10us, 200ms));
   cluster.heal();
   cluster.wait_for_convergence();
-  cluster.exclude_attempts(0, cluster.get_history().size());
+  cluster.erase_replies_after(replicated_time);
   workload.change_namespace();
   workload.start();
   workload.require_progress(20);
 }
 
-SeedResult run_membership_changes(World& world, ClusterOptions options,
+// Changes the members under faults, and then runs the phases of every other seed on the result.
+SeedResult run_membership_changes(World& world, ClusterOptions options, bool has_ordered_ids,
                                   std::optional<uint64_t> reseed) {
   Random& random = world.get_random();
   options.spare_replica_count = kMaxReplicas - options.replica_count;
   options.versions.cluster = random.draw_between(1, 2);
   Cluster cluster(world, options);
   configure_machines(cluster, random);
-  Workload workload(cluster, draw_workload_options(random));
+  Workload workload(cluster, draw_workload_options(random, has_ordered_ids));
   MembershipOperator membership_operator(cluster);
   FaultInjector faults(cluster, workload, &membership_operator);
   DiskOperator disk_operator(cluster);
@@ -389,6 +446,7 @@ SeedResult run_membership_changes(World& world, ClusterOptions options,
   cluster.start_all();
   workload.start();
   membership_operator.start();
+  ReadBarrierChecker change_barrier_checker(cluster);
   world.run_for(random.draw_log_uniform(1ms, 600ms));
   run_with_faults(cluster, faults, kCommandsUnderFaults);
   membership_operator.stop();
@@ -396,13 +454,21 @@ SeedResult run_membership_changes(World& world, ClusterOptions options,
   for (Host* host : cluster.get_hosts()) host->stop_clock_drift();
   workload.require_progress(20);
   workload.stop();
-  if (cluster.wait_for_convergence() && cluster.get_membership().learners.size() >= 3 &&
-      !faults.has_damaged_files() && random.draw_chance(0.4)) {
-    workload.start();
-    workload.require_progress(20);
+  if (cluster.wait_for_convergence()) cluster.verify_history();
+  change_barrier_checker.stop();
+  if (world.get_violation()) return finish_run(cluster, workload, {&faults}, damage_counter);
+
+  workload.start();
+  workload.require_progress(20);
+  if (cluster.get_membership().learners.size() >= 3 && !faults.has_damaged_files() &&
+      random.draw_chance(0.4)) {
     lose_region(cluster, workload, membership_operator);
   }
-  return finish_run(cluster, workload, faults, damage_counter);
+  FaultInjector later_faults(cluster, workload);
+  std::optional<ReadBarrierChecker> read_barrier_checker;
+  if (!world.get_violation())
+    run_fault_phases(cluster, workload, later_faults, disk_operator, read_barrier_checker);
+  return finish_run(cluster, workload, {&faults, &later_faults}, damage_counter);
 }
 
 }  // namespace
@@ -420,13 +486,14 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
       std::array{"auto", "deadline", "leader"}.at(
           static_cast<size_t>(options.replica.protocol.ordering)),
       options.replica.storage.dedup_retention.window_commands, options.replica.wal.catch_up_bytes);
-  if (config_seed.value_or(seed) % 5 == 0)
-    return run_membership_changes(world, options, config_seed ? std::optional(seed) : std::nullopt);
+  const bool has_ordered_ids = config_seed.value_or(seed) % 4 == 2;
+  if (config_seed.value_or(seed) % 5 == 0) {
+    return run_membership_changes(world, options, has_ordered_ids,
+                                  config_seed ? std::optional(seed) : std::nullopt);
+  }
   Cluster cluster(world, options);
   configure_machines(cluster, random);
-  WorkloadOptions workload_options = draw_workload_options(random);
-  workload_options.mix.has_ordered_ids = config_seed.value_or(seed) % 4 == 2;
-  Workload workload(cluster, workload_options);
+  Workload workload(cluster, draw_workload_options(random, has_ordered_ids));
   FaultInjector faults(cluster, workload);
   DiskOperator disk_operator(cluster);
   if (config_seed) random = Random(seed);
@@ -435,33 +502,9 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   random.draw_chance(0.3) ? start_without_dedup_window(cluster) : cluster.start_all();
   workload.start();
   if (random.draw_chance(0.9)) workload.require_progress(1);
-  if (options.replica_count > 1 && random.draw_chance(0.15)) {
-    run_with_faults(cluster, faults, random.draw_log_uniform(10, 500));
-    accept_random_losses(cluster, workload);
-  }
-  ReadBarrierChecker read_barrier_checker(cluster);
-  run_with_faults(cluster, faults, kCommandsUnderFaults);
-  if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
-  if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
-  if (!world.get_violation() && options.replica_count > 1 && random.draw_chance(0.2)) {
-    const bool has_small_logs = options.replica.wal.max_bytes < WalOptions().max_bytes;
-    (has_small_logs ? fill_logs_with_uncommitted_entries : change_view_on_slow_links)(cluster,
-                                                                                      workload);
-  }
-  if (!world.get_violation() && options.replica_count > 1 && random.draw_chance(0.1)) {
-    reboot_beside_down_replicas(cluster, workload, disk_operator);
-  }
-  if (!world.get_violation() && options.replica_count > 1 &&
-      options.replica.wal.catch_up_bytes > 0 &&
-      options.replica.protocol.log_memory_bytes < 256 << 10 && random.draw_chance(0.7)) {
-    require_normal_replicas(cluster);
-    fail_during_catch_up(cluster, workload);
-    run_with_faults(cluster, faults, 50);
-    if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
-    if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
-  }
-  if (!world.get_violation() && random.draw_chance(0.15)) slow_down_all_commits(cluster, workload);
-  return finish_run(cluster, workload, faults, damage_counter);
+  std::optional<ReadBarrierChecker> read_barrier_checker;
+  run_fault_phases(cluster, workload, faults, disk_operator, read_barrier_checker);
+  return finish_run(cluster, workload, {&faults}, damage_counter);
 }
 
 }  // namespace cidrel::simulation
