@@ -352,7 +352,6 @@ void ReplicaHost::restore_disk(DiskImage image, RestoreEvidence evidence) {
   if (evidence == RestoreEvidence::kInodeNumbers) image.inode_numbers.clear();
   if (evidence != RestoreEvidence::kHighWaterMark) disk_.erase_shared_memory("cidrel-mark-");
   is_rebooted_ |= evidence != RestoreEvidence::kHighWaterMark;
-  if (evidence != RestoreEvidence::kHighWaterMark) issued_boot_ids_.clear();
   rollback_evidence_ = evidence;
   is_confirmed_by_operator_ = false;
   disk_.restore_image(image);
@@ -428,6 +427,7 @@ void ReplicaHost::record_loss() {
   has_unrepaired_loss_ = true;
   recovery_end_sequence_ = kUnrecovered;
   ++loss_count_;
+  issued_boot_ids_.clear();
 }
 
 // It reads a copy, so that the process does not learn of any damage.
