@@ -4,9 +4,11 @@
 #include "cli/command.h"
 #include "cli/forced_voters.h"
 #include "cli/loss_report.h"
-#include "cli/membership_client.h"
+#include "cli/member_survey.h"
 #include "clock/software_clock.h"
+#include "config/member_config.h"
 #include "os/entropy.h"
+#include "protocol/membership/membership_change.h"
 #include "protocol/recovery/loss_acceptance.h"
 #include "protocol/types/quorum.h"
 #include "replica/replica_status_json.h"
@@ -122,25 +124,6 @@ void add_replaced_stored_logs(const std::vector<nlohmann::json>& statuses, LogLi
   }
 }
 
-// A replica reports no status while it loads its disk, which may hold the best log.
-Status check_unreported_replicas(AdminClient& client, const Config& config,
-                                 const ReplicaStatuses& statuses) {
-  std::vector<NodeConfig> replicas;
-  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
-    if (!statuses[index]) replicas.push_back(config.replicas[index]);
-  }
-  const auto results = client.call_all(replicas, "status", nlohmann::json::object(), 5s);
-  for (size_t index = 0; index < replicas.size(); ++index) {
-    const int error_number = results[index] ? 0 : results[index].get_error().error_number;
-    if (error_number != 0 && error_number != EBUSY) continue;
-    return make_error(
-        "nothing was changed: {} is running, but has not reported its log; repeat the command once "
-        "`cidrel status` shows it, or stop it",
-        replicas[index].name);
-  }
-  return {};
-}
-
 Status require_confirmation(const AcceptLossArguments& arguments) {
   if (arguments.is_confirmed) return {};
   return make_error(
@@ -148,68 +131,101 @@ Status require_confirmation(const AcceptLossArguments& arguments) {
       "--confirm-data-loss");
 }
 
-// A replica refuses the plan until it has noticed that a peer has just stopped.
+// A replica refuses the plan until it has noticed that a peer has just stopped, and has entered the
+// forced generation of `request`, if that has one.
 Status send_plan(AdminClient& client, const NodeConfig& replica, const nlohmann::json& request) {
-  const MonotonicTime deadline = read_monotonic_time() + 1s;
+  const bool is_forced = request.contains("membership");
+  const MonotonicTime deadline = read_monotonic_time() + (is_forced ? kActionStatusTimeout : 1s);
   while (true) {
     const bool is_last_attempt = read_monotonic_time() >= deadline;
-    const auto response = client.call(replica, "accept_loss", request, 5s);
+    Result<nlohmann::json> response = nlohmann::json::object();
+    if (is_forced) response = client.call(replica, "force_membership", request, 5s);
+    if (response) response = client.call(replica, "accept_loss", request, 5s);
     if (response) return {};
     if (is_last_attempt) return response.get_error();
-    std::this_thread::sleep_for(100ms);
+    std::this_thread::sleep_for(20ms);
   }
 }
 
-Result<Config> choose_voters(const AcceptLossArguments& arguments) {
-  if (!arguments.voter_names) return load_voter_config(arguments.config_path);
-  return force_voters(arguments.config_path, *arguments.voter_names,
-                      require_confirmation(arguments));
+ReplicaIndex get_plan_source(const Config& config, const LossPlan& plan) {
+  return Quorums(static_cast<uint32_t>(config.replicas.size())).get_leader(plan.view);
 }
 
-Status accept_loss(const AcceptLossArguments& arguments) {
-  CIDREL_ASSIGN_OR_RETURN(const Config config, choose_voters(arguments));
-  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
-  const CheckpointDamages damages = fetch_checkpoint_damages(*client, config);
-  CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
-  CIDREL_RETURN_IF_ERROR(check_unreported_replicas(*client, config, statuses));
-  if (const auto source = choose_damaged_checkpoint(statuses, damages))
-    return check_checkpoint_is_usable(config, damages, *source);
-
-  const auto read_log_hash = [&](ReplicaIndex replica, LogIndex index) -> Result<Hash128> {
-    CIDREL_ASSIGN_OR_RETURN(
-        const nlohmann::json hash,
-        client->call(config.replicas[replica], "get_log_hash", {{"index", index.value}}, 5s));
-    return Hash128{.low = hash.value("low", uint64_t{0}), .high = hash.value("high", uint64_t{0})};
+// `config` has the voters that accept the loss.
+Result<LossPlan> compute_plan(AdminClient& client, const Config& config,
+                              const ReplicaStatuses& statuses) {
+  const auto read_log_hash = [&](ReplicaIndex replica, LogIndex index) {
+    return fetch_log_hash(client, config.replicas[replica], index);
   };
   CIDREL_ASSIGN_OR_RETURN(LossPlan plan,
                           plan_loss_acceptance(statuses, generate_random_integer(), read_log_hash));
-  const std::vector<nlohmann::json> node_statuses = fetch_node_statuses(*client, config.replicas);
+  const std::vector<nlohmann::json> node_statuses = fetch_node_statuses(client, config.replicas);
   CIDREL_RETURN_IF_ERROR(check_upgraded_logs_agree(node_statuses));
   CIDREL_RETURN_IF_ERROR(check_stored_logs_are_related(node_statuses));
   add_replaced_stored_logs(node_statuses, plan.lineage);
-  const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(plan.view);
-  if (!arguments.voter_names)
-    CIDREL_RETURN_IF_ERROR(check_learners_hold_no_more(arguments.config_path));
+  return plan;
+}
+
+// Makes every check, and prints the plan. No member gives anything up.
+Result<LossPlan> review_plan(const AcceptLossArguments& arguments, const MemberSurvey& survey,
+                             const Config& config, const ReplicaStatuses& statuses,
+                             const CheckpointDamages& damages) {
+  AdminClient& client = survey.get_admin_client();
+  if (const auto source = choose_damaged_checkpoint(statuses, damages))
+    return check_checkpoint_is_usable(config, damages, *source).get_error();
+  CIDREL_ASSIGN_OR_RETURN(LossPlan plan, compute_plan(client, config, statuses));
+  const ReplicaIndex source = get_plan_source(config, plan);
+  CIDREL_RETURN_IF_ERROR(check_omitted_members(survey, config, statuses));
   print_plan(config, statuses, source);
   CIDREL_RETURN_IF_ERROR(check_checkpoint_is_usable(config, damages, source));
-  print_losses(config, statuses, source, plan.commit_point);
-  CIDREL_RETURN_IF_ERROR(print_history_losses(*client, config, statuses, source));
+  print_losses(survey, statuses, source, plan.commit_point);
+  CIDREL_RETURN_IF_ERROR(print_history_losses(client, config, statuses, source));
   CIDREL_RETURN_IF_ERROR(
-      bind_plan_to_preview(*client, config, statuses, source, arguments.is_confirmed));
+      bind_plan_to_preview(client, config, statuses, source, arguments.is_confirmed));
   CIDREL_RETURN_IF_ERROR(require_confirmation(arguments));
+  return plan;
+}
+
+Status accept_loss(const AcceptLossArguments& arguments) {
+  CIDREL_ASSIGN_OR_RETURN(MemberSurvey survey, MemberSurvey::collect(arguments.config_path));
+  // A repair may still change the logs.
+  if (wait_for_checkpoint_repairs(survey)) {
+    CIDREL_ASSIGN_OR_RETURN(survey, MemberSurvey::collect(arguments.config_path));
+  }
+  CIDREL_ASSIGN_OR_RETURN(const std::optional<Membership> forced,
+                          plan_forced_generation(survey, arguments.voter_names));
+  AdminClient& client = survey.get_admin_client();
+  Config config = survey.get_voter_config();
+  if (forced) {
+    publish_replica_names(*forced, forced->list_voter_slots());
+    config.replicas =
+        list_member_configs(survey.get_membership_client()->get_config(), forced->voters);
+  }
+  ReplicaStatuses statuses;
+  CheckpointDamages damages;
+  for (const NodeConfig& replica : config.replicas) {
+    const SurveyedMember& member = survey.get_member(replica.name);
+    statuses.push_back(forced && member.status ? predict_forced_status(*member.status, *forced)
+                                               : member.status);
+    damages.push_back(parse_checkpoint_damage(member.fields));
+  }
+  CIDREL_ASSIGN_OR_RETURN(const LossPlan plan,
+                          review_plan(arguments, survey, config, statuses, damages));
+  const ReplicaIndex source = get_plan_source(config, plan);
 
   // The source goes first: if it refuses, no other replica has given anything up.
-  nlohmann::json request{{"view", plan.view.value}};
+  nlohmann::json request = forced ? make_membership_request(*forced) : nlohmann::json::object();
+  request["view"] = plan.view.value;
   add_lineage_fields(plan.lineage, request);
-  CIDREL_RETURN_IF_ERROR(send_plan(*client, config.replicas[source], request));
+  CIDREL_RETURN_IF_ERROR(send_plan(client, config.replicas[source], request));
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     if (index == source || !statuses[index]) continue;
     const NodeConfig& replica = config.replicas[index];
-    if (const auto response = send_plan(*client, replica, request); !response) {
+    if (const auto response = send_plan(client, replica, request); !response) {
       fmt::print(stderr, "{}: {}\n", replica.name, response.get_error().message);
     }
   }
-  CIDREL_RETURN_IF_ERROR(wait_for_leader(*client, config, plan.view, plan.lineage.id));
+  CIDREL_RETURN_IF_ERROR(wait_for_leader(client, config, plan.view, plan.lineage.id));
   fmt::print("The new log_id is {}.\n", format_log_id(plan.lineage.id));
   return {};
 }

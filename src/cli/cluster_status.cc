@@ -145,10 +145,7 @@ class ClusterSurvey {
 
   void take_active_peers(json& status) {
     const std::lock_guard lock(mutex_);
-    for (const json& name : status.value("active_replicas", json::array())) {
-      if (name.is_string())
-        active_replicas_.insert(name.get<std::string>());  // 0.3.0 lists indexes.
-    }
+    for (const std::string& name : list_active_replicas(status)) active_replicas_.insert(name);
     active_proxies_.merge(status.value("active_proxies", std::map<std::string, std::string>()));
     status.erase("active_replicas");
     status.erase("active_proxies");
@@ -193,6 +190,11 @@ class ClusterSurvey {
 
 }  // namespace
 
+json convert_to_node_status(const AdminClient& client, const NodeConfig& node,
+                            Result<json> result) {
+  return convert_to_status(client, node, std::move(result));
+}
+
 std::vector<json> fetch_node_statuses(AdminClient& client, const std::vector<NodeConfig>& nodes,
                                       Duration timeout) {
   auto results = client.call_all(nodes, "status", json::object(), timeout);
@@ -220,6 +222,14 @@ std::vector<SurveyedNode> survey_cluster_confirming_refusals(AdminClient& client
 bool is_node_reachable(const json& status) { return status.value("reachable", false); }
 
 bool is_node_ready(const json& status) { return status.value("ready", false); }
+
+std::vector<std::string> list_active_replicas(const json& status) {
+  std::vector<std::string> names;
+  for (const json& name : status.value("active_replicas", json::array())) {
+    if (name.is_string()) names.push_back(name.get<std::string>());  // 0.3.0 lists indexes.
+  }
+  return names;
+}
 
 std::string get_node_reason(const json& status) {
   const auto reason = status.find("reason");

@@ -20,6 +20,10 @@ std::vector<nlohmann::json> fetch_node_statuses(AdminClient& client,
                                                 const std::vector<NodeConfig>& nodes,
                                                 Duration timeout = kActionStatusTimeout);
 
+// Returns the element of fetch_node_statuses() for the `result` of a call of "status".
+nlohmann::json convert_to_node_status(const AdminClient& client, const NodeConfig& node,
+                                      Result<nlohmann::json> result);
+
 // A refused connection does not prove that a node has stopped: a firewall may reject it.
 enum class Refusal : uint8_t {
   kNone,
@@ -44,6 +48,8 @@ std::vector<SurveyedNode> survey_cluster_confirming_refusals(AdminClient& client
 
 bool is_node_reachable(const nlohmann::json& status);
 bool is_node_ready(const nlohmann::json& status);
+// The members from which the node has recently received.
+std::vector<std::string> list_active_replicas(const nlohmann::json& status);
 // Returns why the node does not serve, or "".
 std::string get_node_reason(const nlohmann::json& status);
 

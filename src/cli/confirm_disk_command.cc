@@ -1,8 +1,9 @@
+#include <algorithm>
 #include <thread>
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
-#include "cli/membership_client.h"
+#include "cli/member_survey.h"
 #include "clock/software_clock.h"
 #include "replica/replica_status_json.h"
 
@@ -20,19 +21,23 @@ struct DiskStatus {
   DiskState state;
   std::string reason;
   std::vector<std::string> awaited_shutdown_peers;
-  size_t active_peer_count;
+  std::vector<std::string> active_voters;  // Those from which the replica receives.
 };
 
-Result<DiskStatus> fetch_disk_status(AdminClient& client, const NodeConfig& replica) {
-  const nlohmann::json fields = fetch_node_statuses(client, {replica}).front();
+Result<DiskStatus> fetch_disk_status(const MemberSurvey& survey, const NodeConfig& replica) {
+  const nlohmann::json fields = fetch_node_statuses(survey.get_admin_client(), {replica}).front();
   if (!is_node_reachable(fields)) {
     return make_error("{} is unreachable: {}; repeat the command once `cidrel status` shows it",
                       replica.name, get_node_reason(fields));
   }
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatus status, parse_replica_status(fields));
+  std::vector<std::string> active_voters = list_active_replicas(fields);
+  std::erase_if(active_voters, [&](const std::string& name) {
+    return name == replica.name || !survey.get_voter_config().find_replica_index(name);
+  });
   return DiskStatus{status.disk_state, status.reason,
                     fields.value("awaited_shutdown_peers", std::vector<std::string>()),
-                    fields.value("active_replicas", nlohmann::json::array()).size()};
+                    std::move(active_voters)};
 }
 
 // Returns why a disk in `state` cannot be confirmed, or nothing.
@@ -57,19 +62,19 @@ Status check_peers(const std::string& name, const DiskStatus& status, size_t min
         "on an empty directory if its disk is lost",
         name, fmt::join(status.awaited_shutdown_peers, " or "));
   }
-  if (!is_unconfirmed(status.state) || status.active_peer_count >= min_peer_count) return {};
+  if (!is_unconfirmed(status.state) || status.active_voters.size() >= min_peer_count) return {};
   return make_error(
       "nothing was changed: {} receives from {} other replicas, and a majority needs {}; start or "
       "reconnect them first",
-      name, status.active_peer_count, min_peer_count);
+      name, status.active_voters.size(), min_peer_count);
 }
 
 // A replica that has just started has not yet received from its peers.
-Result<DiskStatus> wait_for_peers(AdminClient& client, const NodeConfig& replica,
+Result<DiskStatus> wait_for_peers(const MemberSurvey& survey, const NodeConfig& replica,
                                   size_t min_peer_count) {
   const MonotonicTime deadline = read_monotonic_time() + kActionStatusTimeout;
   while (true) {
-    CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(client, replica));
+    CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(survey, replica));
     const Status result = check_peers(replica.name, status, min_peer_count);
     if (result) return status;
     if (read_monotonic_time() >= deadline) return result.get_error();
@@ -77,11 +82,11 @@ Result<DiskStatus> wait_for_peers(AdminClient& client, const NodeConfig& replica
   }
 }
 
-Result<DiskStatus> wait_for_confirmation(AdminClient& client, const NodeConfig& replica) {
+Result<DiskStatus> wait_for_confirmation(const MemberSurvey& survey, const NodeConfig& replica) {
   constexpr Duration kTimeout = 30s;
   const MonotonicTime deadline = read_monotonic_time() + kTimeout;
   while (true) {
-    CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(client, replica));
+    CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(survey, replica));
     if (!is_unconfirmed(status.state)) return status;
     if (read_monotonic_time() >= deadline) {
       return make_error(
@@ -93,20 +98,50 @@ Result<DiskStatus> wait_for_confirmation(AdminClient& client, const NodeConfig& 
   }
 }
 
+// The confirmation lets `name` form a majority with the voters that it reaches. Unless a disk was
+// rolled back, every majority holds each committed entry.
+Status check_disk_is_not_contradicted(const MemberSurvey& survey, const std::string& name,
+                                      const DiskStatus& disk) {
+  std::vector<std::string> holder_names = disk.active_voters;
+  // No view change reads their logs.
+  std::erase_if(holder_names, [&](const std::string& peer_name) {
+    const std::optional<ReplicaStatus>& status = survey.get_member(peer_name).status;
+    return !status || status->state == ReplicaState::kDiverged ||
+           status->state == ReplicaState::kLearning || describe_refusal(status->disk_state);
+  });
+  holder_names.insert(holder_names.begin(), name);
+  const Status status = survey.check_commits_are_held(holder_names, [&](const std::string& other) {
+    return std::ranges::count(holder_names, other) == 0;
+  });
+  if (status) return {};
+  return make_error(
+      "nothing was changed: {}. A disk was rolled back, or the voters that hold those writes are "
+      "not connected. Start those voters, or see `cidrel accept-loss`",
+      status.get_error().message);
+}
+
 Status confirm_disk(const ConfirmDiskArguments& arguments) {
-  CIDREL_ASSIGN_OR_RETURN(const Config config, load_voter_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const MemberSurvey survey, MemberSurvey::collect(arguments.config_path));
+  const Config& config = survey.get_voter_config();
   CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index,
                           find_voter_index(config, arguments.replica_name));
-  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   const NodeConfig& replica = config.replicas[index];
   CIDREL_ASSIGN_OR_RETURN(DiskStatus status,
-                          wait_for_peers(*client, replica, config.replicas.size() / 2));
+                          wait_for_peers(survey, replica, config.replicas.size() / 2));
+  if (is_unconfirmed(status.state)) {
+    // Further peers may have started meanwhile.
+    CIDREL_ASSIGN_OR_RETURN(const MemberSurvey newest,
+                            MemberSurvey::collect(arguments.config_path));
+    if (newest.list_voter_names() != survey.list_voter_names())
+      return make_error("nothing was changed: the voters have changed; repeat the command");
+    CIDREL_RETURN_IF_ERROR(check_disk_is_not_contradicted(newest, replica.name, status));
+  }
   const bool was_unconfirmed = is_unconfirmed(status.state);
   // A confirmed replica may wait because a peer of its last clean stop has been replaced.
   if (was_unconfirmed || status.state == DiskState::kConfirmed) {
-    CIDREL_RETURN_IF_ERROR(
-        client->call(replica, "confirm_disk", nlohmann::json::object(), kActionStatusTimeout));
-    CIDREL_ASSIGN_OR_RETURN(status, wait_for_confirmation(*client, replica));
+    CIDREL_RETURN_IF_ERROR(survey.get_admin_client().call(
+        replica, "confirm_disk", nlohmann::json::object(), kActionStatusTimeout));
+    CIDREL_ASSIGN_OR_RETURN(status, wait_for_confirmation(survey, replica));
   }
   if (const auto refusal = describe_refusal(status.state))
     return make_error("cannot confirm the disk of {}: it {}", replica.name, *refusal);

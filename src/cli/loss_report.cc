@@ -13,21 +13,6 @@ namespace {
 
 using Stage = CheckpointDamage::Stage;
 
-CheckpointDamages survey_checkpoints(AdminClient& client, const Config& config) {
-  CheckpointDamages damages;
-  for (const nlohmann::json& status : fetch_node_statuses(client, config.replicas)) {
-    std::optional<CheckpointDamage>& damage = damages.emplace_back();
-    if (!status.contains("checkpoint_damage") || !status.value("has_damaged_checkpoint", true))
-      continue;
-    damage = {.description = status.value("checkpoint_damage", ""),
-              .hashed_index = {status.value("hashed_index", uint64_t{0})}};
-    if (const std::string lack = status.value("checkpoint_lacks", ""); !lack.empty()) {
-      damage->stage = lack == "request_ids" ? Stage::kLacksRequestIds : Stage::kLacksState;
-    }
-  }
-  return damages;
-}
-
 // The kept disk may be from before a renewal or an accepted loss, and then knows no later log.
 void print_archive_losses(const Config& config, const ReplicaStatus& kept) {
   const auto logs =
@@ -51,16 +36,32 @@ void print_archive_losses(const Config& config, const ReplicaStatus& kept) {
 
 }  // namespace
 
-CheckpointDamages fetch_checkpoint_damages(AdminClient& client, const Config& config) {
-  const auto is_repairing = [](const auto& damage) {
+std::optional<CheckpointDamage> parse_checkpoint_damage(const nlohmann::json& status) {
+  if (!status.contains("checkpoint_damage") || !status.value("has_damaged_checkpoint", true))
+    return std::nullopt;
+  CheckpointDamage damage{.description = status.value("checkpoint_damage", ""),
+                          .hashed_index = {status.value("hashed_index", uint64_t{0})}};
+  if (const std::string lack = status.value("checkpoint_lacks", ""); !lack.empty())
+    damage.stage = lack == "request_ids" ? Stage::kLacksRequestIds : Stage::kLacksState;
+  return damage;
+}
+
+bool wait_for_checkpoint_repairs(const MemberSurvey& survey) {
+  const auto is_repairing = [](const nlohmann::json& status) {
+    const std::optional<CheckpointDamage> damage = parse_checkpoint_damage(status);
     return damage && damage->stage == Stage::kRepairing;
   };
-  for (const MonotonicTime deadline = read_monotonic_time() + 1min;;) {
-    CheckpointDamages damages = survey_checkpoints(client, config);
-    if (std::ranges::none_of(damages, is_repairing) || read_monotonic_time() >= deadline)
-      return damages;
+  std::vector<NodeConfig> replicas;
+  for (const SurveyedMember& member : survey.get_members()) {
+    if (is_repairing(member.fields)) replicas.push_back(member.config);
+  }
+  const MonotonicTime deadline = read_monotonic_time() + 1min;
+  while (
+      std::ranges::any_of(fetch_node_statuses(survey.get_admin_client(), replicas), is_repairing) &&
+      read_monotonic_time() < deadline) {
     std::this_thread::sleep_for(100ms);
   }
+  return !replicas.empty();
 }
 
 std::optional<ReplicaIndex> choose_damaged_checkpoint(const ReplicaStatuses& statuses,
@@ -110,7 +111,53 @@ Status check_checkpoint_is_usable(const Config& config, const CheckpointDamages&
       replica.name, damage->description);
 }
 
-void print_losses(const Config& config, const ReplicaStatuses& statuses, ReplicaIndex source,
+Status check_omitted_members(const MemberSurvey& survey, const Config& config,
+                             const ReplicaStatuses& statuses) {
+  const auto get_committed_progress = [](const ReplicaStatus& status) {
+    return std::pair(get_epoch(status.last_normal_view), status.commit_point);
+  };
+  std::pair<uint64_t, LogIndex> kept_progress;
+  View kept_view;
+  LogIndex kept_last_index;
+  for (const std::optional<ReplicaStatus>& status : statuses) {
+    if (!status || status->state == ReplicaState::kLearning) continue;
+    kept_progress = std::max(kept_progress, get_committed_progress(*status));
+    std::tie(kept_view, kept_last_index) =
+        std::max(std::pair(kept_view, kept_last_index),
+                 std::pair(status->last_normal_view, status->last_index));
+  }
+
+  Status outcome;
+  for (const SurveyedMember& member : survey.get_members()) {
+    const std::string& name = member.config.name;
+    if (const Result<ReplicaIndex> index = config.find_replica_index(name);
+        index && !(statuses[*index] && statuses[*index]->state == ReplicaState::kLearning)) {
+      continue;
+    }
+    if (!member.status) {
+      fmt::print("{}: unreachable; writes that only it holds will be lost\n", name);
+      continue;
+    }
+    const ReplicaStatus& status = *member.status;
+    fmt::print("{} would not vote, and has executed position {}\n", name, status.commit_position);
+    constexpr std::string_view kAdvice = "name it in --voters, or stop it to give its writes up";
+    if (get_committed_progress(status) > kept_progress) {
+      outcome = make_error(
+          "nothing was changed: {} has committed index {}, but the voters only index {}; {}", name,
+          status.commit_point, kept_progress.second, kAdvice);
+    } else if (outcome && status.last_normal_view >= kept_view &&
+               status.last_index > kept_last_index) {
+      // The stored commit point trails the replies.
+      outcome = make_error(
+          "nothing was changed: {} holds the log through index {}, which may have been "
+          "acknowledged, but the voters only through index {}; {}",
+          name, status.last_index, kept_last_index, kAdvice);
+    }
+  }
+  return outcome;
+}
+
+void print_losses(const MemberSurvey& survey, const ReplicaStatuses& statuses, ReplicaIndex source,
                   LogIndex commit_point) {
   const ReplicaStatus& kept = *statuses[source];
   fmt::print("It would keep the writes through position {}, and those of {} further batches.\n",
@@ -123,14 +170,19 @@ void print_losses(const Config& config, const ReplicaStatuses& statuses, Replica
         "have dropped their writes, or acknowledged them with other positions and replies.\n",
         kept.last_index - commit_point, commit_point + 1, kept.last_index);
   }
-  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
-    const std::optional<ReplicaStatus>& status = statuses[index];
+  for (const SurveyedMember& member : survey.get_members()) {
+    const std::optional<ReplicaStatus>& status = member.status;
     if (!status || get_epoch(status->last_normal_view) < get_epoch(kept.last_normal_view)) continue;
-    if (const LogIndex end = std::max(status->held_index, status->sync_point);
-        end > kept.last_index) {
-      fmt::print("It would give up {} batches, at the indexes {} to {}, that {} has held.\n",
-                 end - kept.last_index, kept.last_index + 1, end, config.replicas[index].name);
-    }
+    const auto print_range = [&](LogIndex previous, LogIndex last, std::string_view description) {
+      previous = std::max(previous, kept.last_index);
+      if (last <= previous) return;
+      fmt::print("It would give up {} batches, at the indexes {} to {}, that {} {}.\n",
+                 last - previous, previous + 1, last, member.config.name, description);
+    };
+    const LogIndex synced_end = std::max(status->held_index, status->sync_point);
+    print_range({}, synced_end, "has held");
+    print_range(synced_end, status->last_index, "holds unconfirmed");
+    print_range(status->gap_anchor_index, status->gap_last_index, "holds after a gap in its log");
   }
   fmt::print("It would give up any later write that only a lost disk or damaged record held.\n");
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/replica_survey.h"
+#include "cli/member_survey.h"
 
 // What `cidrel accept-loss` would give up because of damaged files.
 
@@ -16,8 +16,10 @@ struct CheckpointDamage {
 // Indexed by ReplicaIndex. An unreachable replica, or one with a usable checkpoint, has none.
 using CheckpointDamages = std::vector<std::optional<CheckpointDamage>>;
 
-// Waits up to a minute for the repairs under way.
-CheckpointDamages fetch_checkpoint_damages(AdminClient& client, const Config& config);
+// `status` is an element of fetch_node_statuses().
+std::optional<CheckpointDamage> parse_checkpoint_damage(const nlohmann::json& status);
+// Waits up to a minute for the repairs under way. Returns whether there were any.
+bool wait_for_checkpoint_repairs(const MemberSurvey& survey);
 
 // If a majority has complete logs, but no reachable replica can execute them: returns the replica
 // whose checkpoint needs the smallest loss, and among those the one with the best log.
@@ -28,8 +30,13 @@ std::optional<ReplicaIndex> choose_damaged_checkpoint(const ReplicaStatuses& sta
 Status check_checkpoint_is_usable(const Config& config, const CheckpointDamages& damages,
                                   ReplicaIndex source);
 
+// Prints what the members hold that would not vote: all but those of `config` that can take part,
+// according to `statuses`. Fails if one may hold acknowledged entries that those voters lack.
+Status check_omitted_members(const MemberSurvey& survey, const Config& config,
+                             const ReplicaStatuses& statuses);
+
 // Prints what resuming from `source` keeps and gives up. `commit_point` is that of the LossPlan.
-void print_losses(const Config& config, const ReplicaStatuses& statuses, ReplicaIndex source,
+void print_losses(const MemberSurvey& survey, const ReplicaStatuses& statuses, ReplicaIndex source,
                   LogIndex commit_point);
 
 // Prints what the histories lack of the writes that `source` keeps, and which later writes they or

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
-#include "cli/membership_client.h"
+#include "cli/member_survey.h"
 #include "protocol/membership/membership_change.h"
 
 namespace cidrel {
@@ -18,6 +18,28 @@ Status print_members(const Membership& membership) {
              fmt::join(list_member_names(membership.voters), ","),
              fmt::join(list_member_names(membership.learners), ","));
   return {};
+}
+
+// After a rollback of the voters' disks, a learner may have the only copy of acknowledged
+// writes. The survey waits for `required_name`, which may be empty.
+Status check_learners_hold_no_more(const std::string& config_path,
+                                   const std::string& required_name) {
+  CIDREL_ASSIGN_OR_RETURN(const MemberSurvey survey,
+                          MemberSurvey::collect(config_path, [&](const std::string& name) {
+                            return name == required_name;
+                          }));
+  const auto is_learner = [&](const std::string& name) {
+    return !survey.get_voter_config().find_replica_index(name);
+  };
+  for (const SurveyedMember& member : survey.get_members()) {
+    if (member.status || !is_learner(member.config.name)) continue;
+    fmt::print(stderr, "{}: unreachable, so its log was not compared\n", member.config.name);
+  }
+  const Status status = survey.check_commits_are_held(survey.list_voter_names(), is_learner);
+  if (status) return {};
+  return make_error(
+      "nothing was changed: {}. Start all voters, or stop that learner to give its writes up",
+      status.get_error().message);
 }
 
 Status add_member(const MemberArguments& arguments) {
@@ -41,6 +63,7 @@ Status remove_member(const MemberArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(Membership next, plan_learner_removal(current, arguments.names));
   // A former voter may have the only copy of the seal, until the new ones have entered.
   CIDREL_RETURN_IF_ERROR(client.prepare_voters(next, arguments.allows_absent_voters));
+  CIDREL_RETURN_IF_ERROR(check_learners_hold_no_more(arguments.config_path, arguments.names));
   CIDREL_RETURN_IF_ERROR(client.commit_change(std::move(next)));
   return print_members(current);
 }
@@ -52,8 +75,10 @@ Status set_voters(const MemberArguments& arguments) {
   const Membership& current = client.get_membership();
   CIDREL_ASSIGN_OR_RETURN(Membership next, plan_voter_change(current, names));
   CIDREL_RETURN_IF_ERROR(client.prepare_voters(next, arguments.allows_absent_voters));
-  if (!std::ranges::is_permutation(names, list_member_names(current.voters)))
+  if (!std::ranges::is_permutation(names, list_member_names(current.voters))) {
+    CIDREL_RETURN_IF_ERROR(check_learners_hold_no_more(arguments.config_path, ""));
     CIDREL_RETURN_IF_ERROR(client.commit_change(std::move(next)));
+  }
   return print_members(current);
 }
 

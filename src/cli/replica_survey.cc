@@ -9,17 +9,19 @@
 
 namespace cidrel {
 
+Result<std::optional<ReplicaStatus>> parse_reachable_status(const nlohmann::json& fields) {
+  std::optional<ReplicaStatus> status;
+  if (!is_node_reachable(fields)) return status;
+  if (!fields.contains("settings")) return Error{describe_old_release(fields.value("name", ""))};
+  CIDREL_ASSIGN_OR_RETURN(status, parse_replica_status(fields));
+  return status;
+}
+
 Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config& config,
                                                Duration timeout) {
   ReplicaStatuses statuses;
   for (const nlohmann::json& node_status : fetch_node_statuses(client, config.replicas, timeout)) {
-    std::optional<ReplicaStatus>& status = statuses.emplace_back();
-    if (is_node_reachable(node_status)) {
-      if (!node_status.contains("settings")) {
-        return Error{describe_old_release(node_status.value("name", ""))};
-      }
-      CIDREL_ASSIGN_OR_RETURN(status, parse_replica_status(node_status));
-    }
+    CIDREL_ASSIGN_OR_RETURN(statuses.emplace_back(), parse_reachable_status(node_status));
   }
   return statuses;
 }

@@ -12,6 +12,8 @@ namespace cidrel {
 // Indexed by ReplicaIndex. An unreachable replica has no status.
 using ReplicaStatuses = std::vector<std::optional<ReplicaStatus>>;
 
+// `fields` is an element of fetch_node_statuses(). Returns nothing for an unreachable replica.
+Result<std::optional<ReplicaStatus>> parse_reachable_status(const nlohmann::json& fields);
 Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config& config,
                                                Duration timeout = kActionStatusTimeout);
 // Returns the log in which a majority of replicas is normal, or 0.

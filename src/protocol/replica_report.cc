@@ -12,7 +12,7 @@ bool Replica::is_backlogged_leader() const {
 
 Result<Hash128> Replica::get_log_hash(LogIndex index) const {
   const ReplicaLog& log = context_.log;
-  if (index >= log.get_base_index() && index <= log.get_sync_point())
+  if (index >= log.get_base_index() && index <= log.get_last_index())
     return log.get_point(index).hash;
   return make_error("the log of {} has changed, and lacks index {}; repeat the command",
                     describe_replica(context_.self), index);
@@ -33,6 +33,11 @@ ReplicaStatus Replica::get_status() const {
                        .lag_commands = lag_tracker_.count_lag_commands(),
                        .view_change_count = context_.counters.view_changes,
                        .lineage = context_.metadata.get_lineage()};
+  if (const std::optional<GapAnchor>& anchor = context_.gap_suffix.get_anchor()) {
+    status.gap_view = anchor->view;
+    status.gap_anchor_index = anchor->index;
+    status.gap_last_index = context_.gap_suffix.get_last_index();
+  }
   // A disk without a write-ahead log of its own has never been normal, yet its checkpoint belongs
   // to an epoch. `accept-loss` ranks it there.
   const uint64_t commit_epoch = get_epoch(context_.get_commit_view());

@@ -38,6 +38,14 @@ void visit_integer_fields(StatusType& status, const Visitor& visit_field) {
   visit_field("view_changes", status.view_change_count);
 }
 
+// Likewise. A status has these only during a gap.
+template <typename StatusType, typename Visitor>
+void visit_gap_fields(StatusType& status, const Visitor& visit_field) {
+  visit_field("gap_view", status.gap_view.value);
+  visit_field("gap_anchor_index", status.gap_anchor_index.value);
+  visit_field("gap_last_index", status.gap_last_index.value);
+}
+
 }  // namespace
 
 void add_lineage_fields(const LogLineage& lineage, nlohmann::json& output) {
@@ -95,7 +103,9 @@ void add_replica_status_fields(const ReplicaStatus& status, nlohmann::json& outp
   output["disk_state"] = disk_state->second;
   output["awaits_disk_confirmation"] = status.awaits_disk_confirmation;
   add_lineage_fields(status.lineage, output);
-  visit_integer_fields(status, [&](const char* name, uint64_t value) { output[name] = value; });
+  const auto write_field = [&](const char* name, uint64_t value) { output[name] = value; };
+  visit_integer_fields(status, write_field);
+  if (status.gap_last_index != LogIndex{}) visit_gap_fields(status, write_field);
 }
 
 Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
@@ -117,6 +127,8 @@ Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
                          .reason = input.at("reason")};
     visit_integer_fields(status,
                          [&](const char* name, uint64_t& value) { value = input.at(name); });
+    visit_gap_fields(
+        status, [&](const char* name, uint64_t& value) { value = input.value(name, uint64_t{0}); });
     // The field lists names, which only a configuration could resolve.
     if (!input.value("awaited_shutdown_peers", nlohmann::json::array()).empty())
       status.awaited_shutdown_peers = ~ReplicaMask{0};

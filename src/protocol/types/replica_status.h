@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
@@ -37,11 +38,18 @@ struct ReplicaStatus {
   LogIndex executed_index;
   // While recovering: the newest synced entry that the disk is known to have held.
   LogIndex held_index;
+  // The replica also stores the entries of `gap_view` after `gap_anchor_index` and through
+  // `gap_last_index`; see GapSuffix. All are 0 without a gap.
+  View gap_view;
+  LogIndex gap_anchor_index;
+  LogIndex gap_last_index;
   Position commit_position;
   uint64_t lag_commands = 0;  // Committed writes that the replica has yet to execute.
   uint64_t view_change_count = 0;
   LogLineage lineage;
   std::string reason;  // Why the replica does not serve, or empty.
+
+  LogIndex get_held_end() const { return std::max(last_index, gap_last_index); }
 };
 
 }  // namespace cidrel
