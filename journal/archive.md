@@ -152,3 +152,5 @@ which position that peer has verified the archive, lists those objects itself, a
 
 The cost: if all disks are replaced in turn, the skipped objects never get their second verification. The time for a day's history is
 not measured; the listing needs about 6,000 requests.
+
+That cost [lost entries](bugs/replaced_disks_trust_damaged_archive.md), so the skip was removed.

@@ -117,7 +117,12 @@ std::vector<nlohmann::json> MembershipClient::fetch_statuses(
 
 Status MembershipClient::prepare_voters(const Membership& next, bool allows_absent_voters) const {
   const size_t max_absent_count = allows_absent_voters ? next.voters.size() / 2 : 0;
-  Status status = wait_until_ready(next.voters, max_absent_count);
+  // An unreachable member must not block its own removal.
+  std::vector<Member> removed = membership_.list_members();
+  std::erase_if(removed, [&](const Member& member) {
+    return next.find_member(member.name) || !is_node_reachable(fetch_statuses({member}).front());
+  });
+  Status status = wait_until_ready(next.voters, max_absent_count, list_member_names(removed));
   if (status && next.list_voter_slots() != membership_.list_voter_slots())
     status = check_voters_are_reachable(*client_, config_, next.voters, max_absent_count);
   if (!status) return make_error("nothing was changed: {}", status.get_error().message);
@@ -125,7 +130,8 @@ Status MembershipClient::prepare_voters(const Membership& next, bool allows_abse
 }
 
 Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
-                                          size_t max_absent_count) const {
+                                          size_t max_absent_count,
+                                          const std::vector<std::string>& removed_names) const {
   const MonotonicTime start_time = read_monotonic_time();
   MonotonicTime progress_time = start_time;
   MonotonicTime report_time = start_time + 1s;
@@ -135,6 +141,12 @@ Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
     std::string progress;
     for (const nlohmann::json& status : fetch_statuses(members)) {
       const bool is_in_generation = status.value("generation", 0U) >= membership_.get_generation();
+      for (const std::string& holder :
+           status.value("history_gap_holders", std::vector<std::string>())) {
+        if (std::ranges::count(removed_names, holder) == 0) continue;
+        waits.push_back(fmt::format("{}: it lacks log entries that {} may have",
+                                    status.value("name", ""), holder));
+      }
       if (is_node_ready(status) && is_in_generation) continue;
       (is_node_reachable(status) ? waits : absences)
           .push_back(fmt::format(

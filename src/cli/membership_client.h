@@ -37,7 +37,9 @@ class MembershipClient {
  private:
   MembershipClient() = default;
   // Waits for as long as `members` make progress.
-  Status wait_until_ready(const std::vector<Member>& members, size_t max_absent_count) const;
+  // It also waits while one of `members` lacks entries that one of `removed_names` may have.
+  Status wait_until_ready(const std::vector<Member>& members, size_t max_absent_count,
+                          const std::vector<std::string>& removed_names = {}) const;
   // Returns the voters of `next` that have answered.
   std::vector<Member> collect_tokens(Membership& next) const;
   Status propose_until_committed(const Membership& next);

@@ -89,7 +89,8 @@ class OpenHistory final : public History {
         orphans_(catalog_, options_.block_bytes, environment.derive_request_hashes,
                  archive_ ? std::bind_front(&OpenHistory::read_for_repair, this) : HistorySource()),
         repair_(catalog_, get_source(), environment.peers, environment.peer_list, options_,
-                std::bind_front(&OpenHistory::read_for_repair, this), checker_.get()),
+                std::bind_front(&OpenHistory::read_for_repair, this), checker_.get(),
+                create_prover(environment)),
         retention_(catalog_, options_, checker_.get(), repair_),
         staging_(catalog_, repair_, environment.staging_directory, options_,
                  environment.get_log_identity),
@@ -127,8 +128,8 @@ class OpenHistory final : public History {
                              /*audit=*/nullptr,
                              ArchiveReadPolicy{.skips_initial_gap = true, .allows_unproven = true});
     archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
-                      *checker_, repair_, get_log_identity, options_, environment.peer_list,
-                      environment.runner_factory);
+                      *checker_, repair_, *create_prover(environment), get_log_identity, options_,
+                      environment.peer_list, environment.runner_factory);
   }
 
   Status load_catalog(const HistoryEnvironment& environment, const LogBranches& branches,
@@ -356,10 +357,6 @@ class OpenHistory final : public History {
   void register_methods(RpcRegistry& registry) override {
     if (archive_store_) archive_store_->register_methods(registry);
     receipts_.register_methods(registry);
-    registry.register_method(kArchivedPrefixMethod, [this](ByteView request) -> Result<Bytes> {
-      if (!checker_ || is_discarding_) return encode_values(Position());
-      return checker_->handle_prefix_request(request);
-    });
     registry.register_method(kArchiveLocationMethod, [this](ByteView) -> Result<Bytes> {
       return archive_ ? archive_->get_location() : Bytes();
     });
@@ -390,7 +387,10 @@ class OpenHistory final : public History {
     return missing ? std::optional(missing->range) : std::nullopt;
   }
   bool is_lost(Position position) const override {
-    return repair_.find_lost_range(position).has_value();
+    return repair_.find_range_lost_by_all_members(position).has_value();
+  }
+  std::vector<ReplicaIndex> list_possible_holders() const override {
+    return repair_.list_possible_holders();
   }
   Position get_orphaned_position() const override { return orphans_.get_orphaned_position(); }
   // A proxy takes earlier positions for unreadable, and the archive may have any of them.
@@ -476,6 +476,13 @@ class OpenHistory final : public History {
     return std::make_unique<ArchiveChecker>(
         *archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
         environment.get_log_identity, options_, receipts_, environment.runner_factory);
+  }
+
+  std::optional<ForkProver> create_prover(const HistoryEnvironment& environment) {
+    if (!archive_) return std::nullopt;
+    return ForkProver(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
+                      environment.get_log_identity, environment.derive_request_hashes,
+                      options_.archive_delay);
   }
 
   // Most histories never need its thread.
@@ -579,7 +586,8 @@ class OpenHistory final : public History {
   // For an entry that this replica should have. If no replica has it, a proxy would otherwise ask
   // again until its client's timeout.
   Error make_missing_error(const HistoryReadRequest& request, const Error& local_error) const {
-    const auto lost = request.can_wait ? std::nullopt : repair_.find_lost_range(request.from);
+    const auto lost =
+        request.can_wait ? std::nullopt : repair_.find_range_lost_by_all_members(request.from);
     if (!lost) return local_error;
     return {fmt::format("every replica has lost the positions {} to {}: {}", lost->first,
                         lost->last, local_error.message),

@@ -139,8 +139,10 @@ class History {
   virtual uint64_t get_lost_count() const = 0;
   // The first range that is known to be missing or damaged locally. Its cost is linear.
   virtual std::optional<PositionRange> find_first_gap() const = 0;
-  // Whether every peer and the archive have denied having `position`. An outage does not count.
+  // Whether every member and the archive have denied having `position`. An outage does not count.
   virtual bool is_lost(Position position) const = 0;
+  // Those of PeerList::list_other_members() that may have entries which every peer lacks.
+  virtual std::vector<ReplicaIndex> list_possible_holders() const = 0;
   // The last position of the segments that a start has set aside, beyond the checkpoint.
   virtual Position get_orphaned_position() const = 0;
   virtual void report_metrics(MetricSink& sink) const = 0;

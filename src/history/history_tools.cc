@@ -97,11 +97,18 @@ Status check_absent_range(const HistoryArchive& archive, const ArchiveForks& for
           "position {}",
           archive.get_location(), range.last);
     }
-    const Position position = std::max(*first, next);
-    if (position > range.last) return {};
-    if (!objects.front().is_unproven) {
-      return make_error("--absent includes position {}, which the archive {} serves", position,
-                        archive.get_location());
+    if (*first > range.last) return {};
+    for (const ArchiveObject& object : objects) {
+      if (object.is_unproven || object.range.first > range.last) continue;
+      const Status status = archive.verify_object(object, nullptr);
+      if (status) {
+        return make_error("--absent includes position {}, which the archive {} serves",
+                          std::max(object.range.first, next), archive.get_location());
+      }
+      if (status.get_error().error_number != EBADMSG) {
+        return make_error("--absent includes position {}, whose object may be intact: {}",
+                          std::max(object.range.first, next), status.get_error().message);
+      }
     }
     next = objects.back().range.last + 1;
     if (next > range.last) return {};

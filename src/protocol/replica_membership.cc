@@ -106,6 +106,7 @@ void Replica::tick_learner() {
     return follow_log(*successor);
   // Without the leader's keys, a learner cannot tell which entries an accepted loss has kept.
   if (has_abandoned_entries()) {
+    learner_->reset_progress();
     if (!has_learner_discarded_) {
       discard_abandoned_state();
       has_learner_discarded_ = context_.execution.is_discarding();
@@ -136,6 +137,7 @@ void Replica::follow_log(const LearnerReply& source) {
   log_event(LogLevel::kInfo, "log_joined", "following log_id {:?} as a learner",
             format_log_id(source.lineage.id));
   catch_up_.cancel();
+  learner_->reset_progress();
   has_learner_discarded_ = false;
   lineage_tracker_.join_log(source.lineage);
   context_.metadata.set_view(std::max(context_.get_view(), make_first_view(epoch, generation_)));

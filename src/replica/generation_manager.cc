@@ -220,6 +220,12 @@ void GenerationManager::build_replica(RestoredReplica restored, ClockReading now
   parameters_.router.set_routes(routes);
   publish_replica_names(membership_, routes);
   parameters_.peer_list.update(identity.index, identity.replica_count);
+  uint32_t other_slots = 0;
+  for (const Member& member : membership_.list_members()) {
+    if (member.name != name && std::ranges::count(routes, member.slot) == 0)
+      other_slots |= uint32_t{1} << member.slot;
+  }
+  parameters_.peer_list.set_other_members(other_slots);
   std::unique_ptr<Replica> replica = parameters_.create_replica(identity, std::move(restored), now);
   if (replica_) replica->inherit_measurements(*replica_);
   replica_ = std::move(replica);

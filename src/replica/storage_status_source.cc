@@ -1,8 +1,11 @@
 #include "replica/storage_status_source.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/completion_estimator.h"
+#include "base/replica_names.h"
 
 namespace cidrel {
 namespace {
@@ -24,10 +27,19 @@ void add_history_fields(const History& history, nlohmann::json& status) {
   const std::string description = fmt::format("{} entries, beginning with the positions {} to {}",
                                               missing_count, gap->first, gap->last);
   status["history_gap"] = description;
+  std::vector<std::string> holders;
+  for (const ReplicaIndex member : history.list_possible_holders())
+    holders.push_back(describe_replica(member));
+  if (!holders.empty()) status["history_gap_holders"] = holders;
   if (count_entries_to_copy(history) > 0 || !status.value("reason", "").empty()) return;
-  status["reason"] = history.is_lost(gap->first)
-                         ? "every replica's log lacks " + description
-                         : "the replica has yet to check the archive for " + description;
+  if (history.is_lost(gap->first)) {
+    status["reason"] = "every replica's log lacks " + description;
+  } else if (!holders.empty()) {
+    status["reason"] = fmt::format("the voters lack {}; start or remove {}, which may have them",
+                                   description, fmt::join(holders, ", "));
+  } else {
+    status["reason"] = "the replica has yet to check the archive for " + description;
+  }
 }
 
 }  // namespace

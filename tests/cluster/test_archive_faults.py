@@ -16,6 +16,8 @@ from test_backup import copy_key, create_restore_target
 from test_log_identity import accept_loss, read_request_ids, replace_disks, wait_for_position
 from test_log_identity import append_entries as append_named_entries
 
+DAY_US = 24 * 3600 * 10**6
+
 
 @pytest.fixture
 def store():
@@ -200,7 +202,10 @@ def test_trim_is_attempted_and_refused_while_uploads_continue(start_archiving_cl
 
 
 def test_expired_and_frozen_objects_give_a_final_error(start_archiving_cluster, store):
-    cluster = start_archiving_cluster(*RETENTION_OPTIONS, "--set", "log.archive_expires=true")
+    cluster = start_archiving_cluster(*RETENTION_OPTIONS, "--set", "log.archive_expires=true",
+                                      "--enable-faults")
+    # The entries get the proxy's time, and must be old enough for a lifecycle rule.
+    cluster.inject_fault("clock", "proxy-0", f"--offset-us={-DAY_US}")
     append_entries(cluster, 1, 1500)
     wait_for_trim(cluster, 1000)
     client = cluster.connect_client()
@@ -220,6 +225,19 @@ def test_expired_and_frozen_objects_give_a_final_error(start_archiving_cluster, 
     store.objects.clear()
     with pytest.raises(redis.ResponseError, match="^TRIMMED"):
         client.execute_command("LOG.READ", 450, 1)
+
+
+def test_recent_and_empty_objects_are_losses_despite_expiry(start_archiving_cluster, store):
+    cluster = start_archiving_cluster(*RETENTION_OPTIONS, "--set", "log.archive_expires=true")
+    append_entries(cluster, 1, 1500)
+    wait_for_trim(cluster, 1000)
+    empty_keys = find_keys(store, 300)
+    store.intercept_request = lambda _, key: key in empty_keys and make_error(416, "InvalidRange")
+    for key in find_keys(store, 600):
+        del store.objects[key]
+    for position, message in (300, "InvalidRange"), (600, "is missing from the archive"):
+        with pytest.raises(redis.ResponseError, match=f"^no replica can read.*{message}"):
+            cluster.connect_client().execute_command("LOG.READ", position, 1)
 
 
 def test_replicas_start_and_commit_without_the_credentials_file(start_archiving_cluster, tmp_path):

@@ -7,13 +7,6 @@
 #include "history/archive/archive_inheritance.h"
 
 namespace cidrel {
-namespace {
-
-// A replacement copies this many of the newest segments even if they are archived, because lagging
-// consumers read them.
-constexpr uint64_t kMinCopiedSegments = 4;
-
-}  // namespace
 
 Result<ArchiveForks> ArchiveChecker::find_forks(TaskRunner& runner) const {
   const std::optional<LogIdentity> log = get_log_identity_();
@@ -66,8 +59,10 @@ Result<Position> ArchiveChecker::verify_object(const ArchiveObject& object, Rece
     CIDREL_PROBE("history.receipt_accepted");
     return object.range.last;
   }
+  // Within one log, only an entry that was restored from an uncommitted orphan has another time.
+  const bool ignores_times = log && log->id == object.log_id;
   CIDREL_ASSIGN_OR_RETURN(const ObjectComparison comparison,
-                          archive_.compare_object(object, local_source_, &runner));
+                          archive_.compare_object(object, local_source_, &runner, ignores_times));
   if (claim) issue_receipt(claim->subject, comparison);
   return comparison.last_position;
 }
@@ -122,7 +117,11 @@ Result<Position> ArchiveChecker::verify_or_replace_object(const ArchiveForks& fo
       return last;
     if (last && object.log_id == get_log_id(forks)) return make_conflict_error(range.first);
   }
-  if (options_.archive.has_expiry && range.first <= catalog_.get_summary().archived_position) {
+  // An expiry and a loss leave the same listing, so only a segment that cannot be uploaded relies
+  // on the expiry.
+  if (const auto segment = catalog_.find_at_or_after(range.first);
+      options_.archive.has_expiry && segment && segment->is_unlinked &&
+      range.first <= catalog_.get_summary().archived_position) {
     CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, &runner));
     if (range.first < oldest.value_or(kMaxPosition))
       return std::min(gap.last, catalog_.get_summary().archived_position);
@@ -135,15 +134,21 @@ Result<Position> ArchiveChecker::verify_or_replace_object(const ArchiveForks& fo
   return gap.last;
 }
 
-Result<Position> ArchiveChecker::find_archived_end(PositionRange range, Position dropped_position,
+Result<Position> ArchiveChecker::find_archived_end(PositionRange range, Position& dropped_position,
                                                    TaskRunner& runner) const {
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(runner));
+  // The replicas that knew of the trim may have been replaced.
+  const CatalogSummary summary = catalog_.get_summary();
+  if (range.first == summary.first_position) {
+    dropped_position =
+        std::max(dropped_position, find_recorded_dropped_position(forks, kMaxPosition));
+  }
   const auto find_missing = [&](Position first) {
     return archive_.find_undeclared_gap(forks, {std::max(first, dropped_position + 1), range.last},
                                         &runner);
   };
   // A replaced disk deletes nothing, and must not list the whole archive before it is ready.
-  if (range.first == Position{1}) {
+  if (range.first == summary.first_position && range.first == summary.dropped_position + 1) {
     CIDREL_ASSIGN_OR_RETURN(const auto missing, find_missing(range.last));
     if (!missing) return range.last + 1;
   }
@@ -151,38 +156,9 @@ Result<Position> ArchiveChecker::find_archived_end(PositionRange range, Position
   return missing ? missing->first : range.last + 1;
 }
 
-Result<Position> ArchiveChecker::find_skippable_end(PositionRange range, PeerRpcClient& client,
-                                                    ReplicaIndex peer, TaskRunner& runner) const {
-  // Without a limit nothing may be deleted, and an object may expire before the limit is reached.
-  if (options_.retention_bytes == 0 || options_.archive.has_expiry) return range.first;
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(runner));
-  CIDREL_ASSIGN_OR_RETURN(
-      const Bytes reply,
-      client.call(peer, kArchivedPrefixMethod, encode_values(get_archive_id(get_log_id(forks)))));
-  // A backup needs the entry at the checkpoint's position, which may be `range.last`.
-  range.last = std::min(range.last - 1, decode_value<Position>(reply).value_or(Position()));
-  if (range.get_count() == 0) return range.first;
-  CIDREL_ASSIGN_OR_RETURN(const auto missing,
-                          archive_.find_missing_position(forks, range, &runner));
-  return missing.value_or(range.last + 1);
-}
-
-Result<Bytes> ArchiveChecker::handle_prefix_request(ByteView request) const {
-  const auto archive_id = decode_value<uint64_t>(request);
-  if (!archive_id) return make_error("malformed {} request", kArchivedPrefixMethod);
-  CatalogSummary summary = catalog_.get_summary();
-  Position last;
-  if (!summary.archived_log_id || get_archive_id(*summary.archived_log_id) != *archive_id)
-    return encode_values(last);
-  // The archived position also passes lost entries, which the caller's listing finds missing.
-  while (const auto segment = catalog_.find_at_or_after(last + 1)) {
-    summary = catalog_.subtract_segment(summary, *segment);
-    if (segment->range.last > summary.archived_position ||
-        summary.file_bytes + summary.log_bytes < kMinCopiedSegments * options_.segment_bytes)
-      break;
-    last = segment->range.last;
-  }
-  return encode_values(last);
+bool ArchiveChecker::is_inheritance_pending() const {
+  const std::optional<uint64_t> archived_log_id = catalog_.get_summary().archived_log_id;
+  return archived_log_id != 0 && archived_log_id != get_log_identity_().value_or(LogIdentity()).id;
 }
 
 Status ArchiveChecker::check_newest_trimmed_entry(const ArchiveForks& forks,

@@ -5,8 +5,6 @@
 
 namespace cidrel {
 
-inline constexpr std::string_view kArchivedPrefixMethod = "history.archived_prefix";
-
 // Decides which entries a replica may give up: those that a reader's lookup finds in the archive
 // now, through the listed forks. Calls block and are thread-safe. They fail with EINPROGRESS
 // until the archiver has recorded the fork of the current log.
@@ -34,16 +32,13 @@ class ArchiveChecker {
   // Succeeds once it has verified the objects with the stored entries of `range`. It uploads those
   // that are missing or damaged in the archive.
   Status prepare_trim(PositionRange range, TaskRunner& runner);
-  // For a `range` that this replica lacks and `peer` stores: returns its first position that must
-  // be copied. `peer` has verified the earlier ones in the archive, and this replica lists them.
-  Result<Position> find_skippable_end(PositionRange range, PeerRpcClient& client, ReplicaIndex peer,
-                                      TaskRunner& runner) const;
-  // Serves the peers' find_skippable_end().
-  Result<Bytes> handle_prefix_request(ByteView request) const;
   // For a `range` that this replica lacks: returns its first position after `dropped_position` that
-  // is not archived, or the position after it.
-  Result<Position> find_archived_end(PositionRange range, Position dropped_position,
+  // is not archived, or the position after it. It raises `dropped_position` to the archive's
+  // record.
+  Result<Position> find_archived_end(PositionRange range, Position& dropped_position,
                                      TaskRunner& runner) const;
+  // Whether the next fork will claim that a replaced log has the catalog's trimmed entries.
+  bool is_inheritance_pending() const;
   // An archive without that entry may be an empty mount point or an outdated copy, so an upload to
   // it justifies no further trimming.
   Status check_newest_trimmed_entry(const ArchiveForks& forks, const CatalogSummary& summary,

@@ -145,6 +145,8 @@ Status ArchiveInheritance::recover_lost_fork(const LogIdentity& log, TaskRunner*
     if (comparison == Comparison::kEqual)
       CIDREL_RETURN_IF_ERROR(write_fork(create_fork(log.id, id, first, summary), runner));
   }
+  CIDREL_RETURN_IF_ERROR(
+      prover_.extend_forks({summary.dropped_position + 1, summary.first_position - 1}, runner));
   checked_log_id_ = log.id;
   return {};
 }
@@ -167,9 +169,7 @@ Result<ArchiveInheritance::Comparison> ArchiveInheritance::compare_entry(
     const ArchiveForks& forks, Position position, const HistorySource& source,
     TaskRunner* runner) const {
   const Result<HistoryPage> page = source({position, 1});
-  if (!page && !indicates_absent_entry(page.get_error()) &&
-      page.get_error().error_number != kUnavailableObjectError)
-    return page.get_error();
+  if (!page && !indicates_unreadable_entry(page.get_error())) return page.get_error();
   if (!page || page->entry_count == 0) return Comparison::kUnavailable;
   CIDREL_ASSIGN_OR_RETURN(auto objects, archive_.list_objects(forks, position, runner));
   for (ArchiveObject& object : objects) {

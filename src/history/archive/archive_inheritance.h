@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/archive/fork_prover.h"
 #include "history/archive/history_archive.h"
 #include "history/segment/segment_catalog.h"
 
@@ -25,10 +26,11 @@ Result<Position> find_dropped_position(const HistoryArchive& archive, const Arch
 class ArchiveInheritance {
  public:
   ArchiveInheritance(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
-                     bool has_expiry)
+                     ForkProver prover, bool has_expiry)
       : archive_(archive),
         catalog_(catalog),
         local_source_(std::move(local_source)),
+        prover_(std::move(prover)),
         has_expiry_(has_expiry) {}
 
   // Sets the catalog's `archived_log_id` if it has none, as after an upgrade.
@@ -55,6 +57,7 @@ class ArchiveInheritance {
   HistoryArchive& archive_;
   SegmentCatalog& catalog_;
   const HistorySource local_source_;
+  ForkProver prover_;
   const bool has_expiry_;
   uint64_t checked_log_id_ = 0;  // By recover_lost_fork().
   bool is_abandonment_recorded_ = false;

@@ -39,6 +39,11 @@ class ArchiveReader::ObjectFile final : public File {
     return {};
   }
 
+  // Reads of a File are aligned.
+  Status download_index() const {
+    return download_range({std::nullopt, kIndexBytes + kIoAlignment});
+  }
+
   Result<ByteView> load_range(uint64_t offset, uint64_t size) const {
     if (offset >= size_ || size == 0) return ByteView();
     size = std::min(size, size_ - offset);
@@ -200,7 +205,17 @@ Result<HistoryPage> ArchiveReader::run_download(const Download& download, Loader
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, position, runner));
   add_objects(objects, download);
   status = try_listed_objects();
-  if (status) return *status ? Result<HistoryPage>() : status->get_error();
+  if (status && *status) return HistoryPage{};
+  if (status) {
+    const std::vector<PositionRange> undeclared =
+        subtract_absent_ranges(forks, {position, download.last_position});
+    Position last = undeclared.empty() ? download.last_position : undeclared.front().first - 1;
+    if (status->get_error().error_number != EBADMSG || last < position) return status->get_error();
+    for (const ArchiveObject& object : objects) {
+      if (object.range.contains(position)) last = std::min(last, object.range.last);
+    }
+    return explain_gap(forks, {position, last}, runner);
+  }
 
   const Position next = get_first_position(objects).value_or(kMaxPosition + 1);
   if (next > position)
@@ -220,7 +235,10 @@ Result<HistoryPage> ArchiveReader::explain_gap(const ArchiveForks& forks, Positi
     dropped_position = validate_dropped_position(forks, summary.dropped_position);
   }
   HistoryPage page{.is_trimmed = true, .oldest_position = gap.last + 1};
-  if (policy_.has_expiry) return page;
+  if (policy_.has_expiry) {
+    CIDREL_ASSIGN_OR_RETURN(const bool is_expired, may_be_expired_gap(forks, gap.first, runner));
+    if (is_expired) return page;
+  }
   CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, runner));
   if (oldest && *oldest <= gap.first) {
     CIDREL_RETURN_IF_ERROR(archive_.check_gap(forks, gap, /*dropped_position=*/{}));
@@ -229,6 +247,28 @@ Result<HistoryPage> ArchiveReader::explain_gap(const ArchiveForks& forks, Positi
     return archive_.check_gap(forks, {{1}, gap.last}, dropped_position).get_error();
   }
   return page;
+}
+
+Result<bool> ArchiveReader::may_be_expired_gap(const ArchiveForks& forks, Position position,
+                                               TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(const Position previous,
+                          archive_.find_last_position_before(forks, position, runner));
+  if (previous == Position()) return true;
+  const auto read_entry = [&](const ArchiveObject& object) -> Result<HistoryPage> {
+    const auto file = std::make_shared<ObjectFile>(archive_.get_store(), object.key);
+    file->set_runner(runner);
+    CIDREL_RETURN_IF_ERROR(file->download_index());
+    CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader, archive_.open_object(file, object));
+    return reader.read({previous, 1});
+  };
+  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, previous, runner));
+  for (const ArchiveObject& object : objects) {
+    if (!object.range.contains(previous)) continue;
+    const Result<HistoryPage> page = read_entry(object);
+    if (page) return may_have_expired(*page);
+    if (!indicates_unreadable_entry(page.get_error())) return page.get_error();
+  }
+  return true;
 }
 
 std::vector<ArchiveReader::ListedObject> ArchiveReader::find_objects(Position position) {
@@ -258,9 +298,7 @@ Status ArchiveReader::download_blocks(const ListedObject& object, const Download
   const auto file = object.index ? std::make_shared<ObjectFile>(*object.index)
                                  : std::make_shared<ObjectFile>(store, object.key);
   file->set_runner(runner);
-  // Reads of a File are aligned.
-  if (!object.index)
-    CIDREL_RETURN_IF_ERROR(file->download_range({std::nullopt, kIndexBytes + kIoAlignment}));
+  if (!object.index) CIDREL_RETURN_IF_ERROR(file->download_index());
   CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader, archive_.open_object(file, object));
   if (catalog_ != nullptr) {
     CIDREL_RETURN_IF_ERROR(catalog_->check_branches(reader.get_branches(), object.range,

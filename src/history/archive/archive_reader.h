@@ -13,7 +13,7 @@ class SegmentCatalog;
 
 // By default, a reader serves only proven entries, and reports only recorded gaps as trimmed.
 struct ArchiveReadPolicy {
-  bool has_expiry = false;  // Every gap counts as trimmed.
+  bool has_expiry = false;  // A gap counts as trimmed, unless it is too recent to have expired.
   // The gap before the oldest object counts as trimmed, because the caller checks it.
   bool skips_initial_gap = false;
   bool allows_unproven = false;  // The caller compares the entries with a hash.
@@ -73,6 +73,9 @@ class ArchiveReader {
                          TaskRunner* runner);
   // For a `gap` from the requested position to the next object. Returns a trimmed page, or fails.
   Result<HistoryPage> explain_gap(const ArchiveForks& forks, PositionRange gap,
+                                  TaskRunner* runner) const;
+  // False if the archived entry before the missing `position` is too recent.
+  Result<bool> may_be_expired_gap(const ArchiveForks& forks, Position position,
                                   TaskRunner* runner) const;
   std::vector<ListedObject> find_objects(Position position);
   void add_objects(const std::vector<ArchiveObject>& objects, const Download& download);

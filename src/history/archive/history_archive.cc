@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include "clock/software_clock.h"
 #include "disk/memory_file.h"
 
 namespace cidrel {
@@ -16,6 +17,8 @@ constexpr uint64_t kMaxPageBytes = 2560 << 10;  // One read of the log still cov
 constexpr size_t kHashedTrailerBytes = 128;
 constexpr size_t kListCount = 100;
 constexpr size_t kMaxForkCount = 100'000;
+// One day, less an hour for the errors of the proxies' and this host's clocks.
+constexpr Duration kMinExpiryAge = 23h;
 
 std::string format_key(std::string_view directory, PositionRange range) {
   return fmt::format("{}/{:011}/{}", directory, range.last.value / kPositionsPerDirectory,
@@ -66,12 +69,18 @@ Result<ObjectComparison> encode_segment(const HistorySource& source, PositionRan
 }
 
 // Returns the number of entries at the start of two pages that are equal.
-uint32_t count_equal_entries(const HistoryPage& first, const HistoryPage& second) {
+uint32_t count_equal_entries(const HistoryPage& first, const HistoryPage& second,
+                             bool ignores_times) {
   if (first.entries == second.entries) return first.entry_count;
-  const auto difference = std::ranges::mismatch(first.entries, second.entries).in1;
-  ByteReader reader(ByteView(first.entries.begin(), difference));
+  ByteReader first_reader(first.entries);
+  ByteReader second_reader(second.entries);
   uint32_t count = 0;
-  for (HistoryEntry entry; reader.read(entry);) ++count;
+  for (HistoryEntry left, right; first_reader.read(left) && second_reader.read(right); ++count) {
+    if (left.command != right.command || left.reply != right.reply ||
+        (!ignores_times && left.wall_time_us != right.wall_time_us)) {
+      break;
+    }
+  }
   return count;
 }
 
@@ -101,6 +110,12 @@ std::string format_declaration_command(const ArchiveFork& declaration) {
   return fmt::format("`cidrel declare-archive --config FILE --log-id {:016x} --{} {}-{}`",
                      declaration.log_id, declaration.kind == ForkKind::kOwnRange ? "own" : "absent",
                      first, last);
+}
+
+bool may_have_expired(const HistoryPage& page) {
+  HistoryEntry entry;
+  return !ByteReader(page.entries).read(entry) ||
+         entry.wall_time_us <= (read_wall_time() - kMinExpiryAge) / 1us;
 }
 
 std::string HistoryArchive::get_log_directory(uint64_t log_id) const {
@@ -296,22 +311,32 @@ Result<std::optional<Position>> HistoryArchive::find_first_position(const Archiv
   return get_first_position(objects);
 }
 
-// An exponential search, since a day at peak adds more than half a million objects.
 Result<Position> HistoryArchive::find_last_position(const LogIdentity& log) const {
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(log.id, nullptr));
+  return find_last_position_before(forks, kMaxPosition + 1, nullptr);
+}
+
+// An exponential search, since a day at peak adds more than half a million objects.
+Result<Position> HistoryArchive::find_last_position_before(const ArchiveForks& forks, Position end,
+                                                           TaskRunner* runner) const {
+  const auto list_from = [&](Position position) {
+    auto objects = list_objects(forks, position, runner);
+    if (objects) std::erase_if(*objects, [&](const auto& one) { return one.range.first >= end; });
+    return objects;
+  };
   Position last_position;
-  for (Position absent_position = kMaxPosition + 1; last_position + 1 < absent_position;) {
+  for (Position absent_position = end; last_position + 1 < absent_position;) {
     const Position probe =
         last_position + std::min(last_position.value + 1, (absent_position - last_position) / 2);
-    CIDREL_ASSIGN_OR_RETURN(auto objects, list_objects(forks, probe, nullptr));
+    CIDREL_ASSIGN_OR_RETURN(auto objects, list_from(probe));
     if (objects.empty()) {
       absent_position = probe;
-      CIDREL_ASSIGN_OR_RETURN(objects, list_objects(forks, last_position + 1, nullptr));
+      CIDREL_ASSIGN_OR_RETURN(objects, list_from(last_position + 1));
     }
     if (objects.empty()) break;
     last_position = objects.back().range.last;
   }
-  return last_position;
+  return std::min(last_position, end - 1);
 }
 
 Result<ObjectComparison> HistoryArchive::upload_object(const ArchiveForks& forks,
@@ -333,7 +358,7 @@ Result<ObjectComparison> HistoryArchive::upload_object(const ArchiveForks& forks
   if (compute_hash128(content) == hash) return expected;
   // Another replica may have replaced the object, with the same entries in other blocks.
   Result<ObjectComparison> actual =
-      compare_content({key, range, range}, std::move(content), source);
+      compare_content({key, range, range}, std::move(content), source, /*ignores_times=*/false);
   if (!actual || actual->last_position == range.last) return actual;
   return make_error("the upload of position {} to {} cannot be read back intact",
                     actual->last_position + 1, get_location());
@@ -380,13 +405,22 @@ Result<SegmentReader> HistoryArchive::open_object(std::shared_ptr<const File> fi
 
 Result<ObjectComparison> HistoryArchive::compare_object(const ArchiveObject& object,
                                                         const HistorySource& source,
-                                                        TaskRunner* runner) const {
+                                                        TaskRunner* runner,
+                                                        bool ignores_times) const {
   CIDREL_ASSIGN_OR_RETURN(Bytes content, download_object(object.key, runner));
-  return compare_content(object, std::move(content), source);
+  return compare_content(object, std::move(content), source, ignores_times);
+}
+
+Status HistoryArchive::verify_object(const ArchiveObject& object, TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(Bytes content, download_object(object.key, runner));
+  CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader,
+                          open_object(std::make_shared<MemoryFile>(std::move(content)), object));
+  return reader.verify();
 }
 
 Result<ObjectComparison> HistoryArchive::compare_content(const ArchiveObject& object, Bytes content,
-                                                         const HistorySource& source) const {
+                                                         const HistorySource& source,
+                                                         bool ignores_times) const {
   ObjectComparison comparison{.trailer_hash = compute_trailer_hash(content, content.size())};
   std::optional<Hash128> request_hash;
   const uint32_t page_bytes = choose_page_bytes(content.size());
@@ -408,7 +442,8 @@ Result<ObjectComparison> HistoryArchive::compare_content(const ArchiveObject& ob
       if (!hashed.request_hashes.empty() && hashed.request_hashes[0] != local.request_hashes[0])
         break;
     }
-    const uint32_t equal_count = count_equal_entries(local, remote);
+    const uint32_t equal_count =
+        count_equal_entries(local, remote, ignores_times && !local.request_hashes.empty());
     const PositionRange equal_range{range.first, range.first + equal_count - 1};
     // A batch that a proxy resends to the next log yields the same entries.
     if (const auto conflict = local.branches.find_conflict(remote.branches, equal_range)) {

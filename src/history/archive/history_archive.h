@@ -39,6 +39,10 @@ std::vector<ArchiveObject> select_consecutive_objects(const std::vector<ArchiveO
 // Returns the command line that stores `declaration`, for an error message.
 std::string format_declaration_command(const ArchiveFork& declaration);
 
+// Whether a lifecycle rule can have deleted an object with the first entry of `page`. Such a rule
+// counts whole days from the upload, which follows the entry's time.
+bool may_have_expired(const HistoryPage& page);
+
 // The layout of one cluster's segments in an object store; see docs/archive.md. There is no index:
 // one short listing finds the segment of a position. Ranges may overlap, since any replica may
 // upload. Calls block and are thread-safe. For `runner`, see ObjectStore.
@@ -92,6 +96,9 @@ class HistoryArchive {
                                                       TaskRunner* runner) const;
   // Returns 0 if the archive is empty.
   Result<Position> find_last_position(const LogIdentity& log) const;
+  // Returns the last position before `end` that is in a listed object, or 0.
+  Result<Position> find_last_position_before(const ArchiveForks& forks, Position end,
+                                             TaskRunner* runner) const;
 
   // Compresses up to about `max_raw_bytes` of entries from the start of `range` into an object,
   // uploads it, and reads it back.
@@ -108,9 +115,11 @@ class HistoryArchive {
                                     const ArchiveObject& object) const;
   // Downloads `object`, and compares its `range` with `source`. Fails
   // with kUnavailableObjectError if it is damaged too. If both have request hashes, the entries
-  // before `range` must be equal too.
+  // before `range` must be equal too, and with `ignores_times` the entries' times may differ.
   Result<ObjectComparison> compare_object(const ArchiveObject& object, const HistorySource& source,
-                                          TaskRunner* runner) const;
+                                          TaskRunner* runner, bool ignores_times = false) const;
+  // Downloads `object`. Fails with EBADMSG if it is damaged.
+  Status verify_object(const ArchiveObject& object, TaskRunner* runner) const;
   // Downloads only the end of the object.
   Result<Hash128> read_trailer_hash(const std::string& key, TaskRunner* runner) const;
 
@@ -118,7 +127,7 @@ class HistoryArchive {
   std::string get_log_directory(uint64_t log_id) const;
   Result<Bytes> download_object(const std::string& key, TaskRunner* runner) const;
   Result<ObjectComparison> compare_content(const ArchiveObject& object, Bytes content,
-                                           const HistorySource& source) const;
+                                           const HistorySource& source, bool ignores_times) const;
   Result<ArchiveForks> list_forks(TaskRunner* runner) const;
 
   const std::shared_ptr<ObjectStore> store_;

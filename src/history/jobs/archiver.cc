@@ -30,7 +30,7 @@ std::vector<ArchiveObject> select_round_objects(const std::vector<ArchiveObject>
 }  // namespace
 
 Archiver::Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
-                   ArchiveChecker& checker, const HistoryRepair& repair,
+                   ArchiveChecker& checker, const HistoryRepair& repair, ForkProver prover,
                    LogIdentitySource get_log_identity, const HistoryOptions& options,
                    PeerList peers, TaskRunnerFactory& runner_factory)
     : archive_(archive),
@@ -42,7 +42,7 @@ Archiver::Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySour
       options_(options),
       object_bytes_(std::min(options.segment_bytes, options.archive_object_bytes)),
       peers_(std::move(peers)),
-      inheritance_(archive, catalog, local_source_, options.archive.has_expiry),
+      inheritance_(archive, catalog, local_source_, std::move(prover), options.archive.has_expiry),
       scrub_job_(runner_factory, "archive-scrub", "history_archive_failed", options.scrub_interval,
                  options.archive_delay, TaskPriority::kScrub),
       expiry_job_(runner_factory, "archive-expiry", "history_archive_failed", options.archive_delay,
@@ -110,18 +110,24 @@ MonotonicTime Archiver::check_task_timeout(MonotonicTime now) {
   return kNever;
 }
 
+bool Archiver::may_entry_have_expired(Position position) const {
+  if (!options_.archive.has_expiry) return false;
+  const Result<HistoryPage> page = local_source_({position, 1});
+  return !page || may_have_expired(*page);
+}
+
 // Stored entries that the archive has lost are uploaded again.
 Status Archiver::scrub_archive(TaskRunner& runner) {
   const CatalogSummary summary = catalog_.get_summary();
-  if (options_.archive.has_expiry || !summary.archived_log_id ||
-      summary.archived_position == Position())
-    return {};
+  if (!summary.archived_log_id || summary.archived_position == Position()) return {};
+  PositionRange range{summary.first_position, summary.archived_position};
+  if (may_entry_have_expired(range.first))
+    range.first = find_range_end(range, std::bind_front(&Archiver::may_entry_have_expired, this));
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks,
                           archive_.find_forks(*summary.archived_log_id, &runner));
   CIDREL_RETURN_IF_ERROR(checker_.check_newest_trimmed_entry(forks, summary, runner));
   CIDREL_ASSIGN_OR_RETURN(const auto missing,
-                          archive_.find_missing_position(
-                              forks, {summary.first_position, summary.archived_position}, &runner));
+                          archive_.find_missing_position(forks, range, &runner));
   if (!missing || repair_.find_lost_range(*missing)) return {};
   has_lost_objects_ = true;
   return archive_.make_loss_error(*missing);
@@ -297,7 +303,7 @@ Status Archiver::check_previous_entry(const ArchiveForks& forks, Position first,
   const CatalogSummary summary = catalog_.get_summary();
   const bool is_stored = first > summary.first_position;
   // An archive without the fork and without the trimmed entries is probably an empty mount point.
-  if (options_.archive.has_expiry ||
+  if (may_entry_have_expired(first - 1) ||
       !(is_stored ? local_source_({first - 1, 1}).is_ok()
                   : needs_fork && first - 1 > summary.dropped_position))
     return {};

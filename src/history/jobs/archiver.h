@@ -25,8 +25,9 @@ class Archiver {
  public:
   // `local_source` is thread-safe, and never reads the archive.
   Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
-           ArchiveChecker& checker, const HistoryRepair& repair, LogIdentitySource get_log_identity,
-           const HistoryOptions& options, PeerList peers, TaskRunnerFactory& runner_factory);
+           ArchiveChecker& checker, const HistoryRepair& repair, ForkProver prover,
+           LogIdentitySource get_log_identity, const HistoryOptions& options, PeerList peers,
+           TaskRunnerFactory& runner_factory);
 
   // Entries after `durable_position` wait for `archive_delay`. Returns the time of the next call.
   MonotonicTime poll(MonotonicTime now, Position durable_position, Position last_position);
@@ -70,7 +71,8 @@ class Archiver {
   Status skip_lost_entries(Position first);
   Status check_previous_entry(const ArchiveForks& forks, Position first, bool needs_fork);
   Result<std::vector<ArchiveObject>> split_into_objects(PositionRange range) const;
-  // These two block.
+  // These three block.
+  bool may_entry_have_expired(Position position) const;
   Status scrub_archive(TaskRunner& runner);
   Result<Position> find_first_readable_position(TaskRunner& runner) const;
   void start_task(Worker& worker);

@@ -11,6 +11,7 @@ namespace {
 
 // A reply has about this many times HistoryOptions::block_bytes, from any number of segments.
 constexpr uint64_t kBlocksPerReply = 16;
+constexpr int kRetryIntervalsAfterMemberTimeout = 30;
 
 struct BlockRequest {
   uint32_t version = 1;
@@ -48,14 +49,17 @@ Position find_range_end(PositionRange range, const std::function<bool(Position)>
 
 HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
                              PeerRpcClient& client, PeerList peers, const HistoryOptions& options,
-                             HistorySource archive_source, ArchiveChecker* checker)
+                             HistorySource archive_source, ArchiveChecker* checker,
+                             std::optional<ForkProver> prover)
     : catalog_(catalog),
       own_source_(std::move(own_source)),
-      client_(client),
+      client_(client, catalog.get_file_system().get_io_scheduler(),
+              kRetryIntervalsAfterMemberTimeout * options.retry_interval),
       peers_(std::move(peers)),
       options_(options),
       archive_source_(std::move(archive_source)),
-      checker_(checker) {}
+      checker_(checker),
+      prover_(std::move(prover)) {}
 
 Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_position,
                                      TaskRunner& runner,
@@ -69,7 +73,8 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   // A range that no source has must not hold up the ranges after it.
   while (const auto missing = catalog_.find_missing(from, durable_position)) {
     PositionRange unavailable;
-    Status repaired = repair_range(*missing, unavailable, runner);
+    Position end = missing->range.last + 1;
+    Status repaired = repair_range(*missing, unavailable, end, runner);
     // A trim may pass a lost range, or one before a range that is given up, and delete its orphan.
     if (!repaired) {
       const Result<bool> has_adopted = adopt_orphans(missing->range.last);
@@ -87,15 +92,13 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
     }
     result = repaired.get_error();
     if (!runner.pause_for({})) break;
-    const PositionRange lost = repaired.get_error().error_number == ENODATA
-                                   ? confirm_absence(unavailable)
-                                   : PositionRange();
-    if (lost.get_count() > 0) unavailable = lost;
+    Gap gap = repaired.get_error().error_number == ENODATA ? confirm_absence(unavailable)
+                                                           : Gap{unavailable};
     // A damaged segment is only replaced as a whole.
-    if (missing->is_damaged && unavailable.get_count() > 0) unavailable = missing->range;
-    from = (unavailable.get_count() > 0 ? unavailable : missing->range).last + 1;
-    lost_count += unavailable.get_count();
-    gaps.push_back({unavailable, /*is_lost=*/lost.get_count() > 0});
+    if (missing->is_damaged && gap.range.get_count() > 0) gap.range = missing->range;
+    from = gap.range.get_count() > 0 ? gap.range.last + 1 : end;
+    lost_count += gap.range.get_count();
+    gaps.push_back(gap);
   }
   lost_count_ = lost_count;
   const std::scoped_lock lock(gaps_mutex_);
@@ -112,16 +115,32 @@ void HistoryRepair::clear_gaps() {
 }
 
 // A failed read proves nothing: the peer may have the entry in its write-ahead log or in an orphan.
-PositionRange HistoryRepair::confirm_absence(PositionRange range) {
+PositionRange HistoryRepair::fetch_absent_range(ReplicaIndex member, PositionRange range) {
+  const Result<Bytes> reply =
+      client_.call(member, kHistoryAbsenceMethod, encode_values(range.first));
+  const auto end = reply ? decode_value<Position>(*reply) : std::nullopt;
+  if (!end || *end <= range.first) return {};
+  return {range.first, std::min(range.last, *end - 1)};
+}
+
+HistoryRepair::Gap HistoryRepair::confirm_absence(PositionRange range) {
+  if (range.get_count() == 0) return {};
+  Gap gap{range, /*is_lost=*/true};
   for (const ReplicaIndex peer : peers_.list_peers()) {
-    if (range.get_count() == 0) break;
-    const Result<Bytes> reply =
-        client_.call(peer, kHistoryAbsenceMethod, encode_values(range.first));
-    const auto end = reply ? decode_value<Position>(*reply) : std::nullopt;
-    if (!end || *end <= range.first) return {};
-    range.last = std::min(range.last, *end - 1);
+    gap.range = fetch_absent_range(peer, gap.range);
+    if (gap.range.get_count() > 0) continue;
+    gap = {range};
+    break;
   }
-  return range;
+  for (const ReplicaIndex member : peers_.list_other_members()) {
+    const PositionRange absent = fetch_absent_range(member, gap.range);
+    if (absent.get_count() > 0) {
+      gap.range = absent;
+    } else {
+      gap.holder_mask |= uint64_t{1} << member;
+    }
+  }
+  return gap;
 }
 
 Result<Bytes> HistoryRepair::handle_absence_request(ByteView request) const {
@@ -155,6 +174,21 @@ std::optional<PositionRange> HistoryRepair::find_lost_range(Position position) c
   return gap.is_lost ? std::optional(gap.range) : std::nullopt;
 }
 
+std::optional<PositionRange> HistoryRepair::find_range_lost_by_all_members(
+    Position position) const {
+  const Gap gap = find_gap(position);
+  return gap.is_lost && gap.holder_mask == 0 ? std::optional(gap.range) : std::nullopt;
+}
+
+std::vector<ReplicaIndex> HistoryRepair::list_possible_holders() const {
+  std::vector<ReplicaIndex> members = peers_.list_other_members();
+  uint64_t holder_mask = 0;
+  const std::scoped_lock lock(gaps_mutex_);
+  for (const Gap& gap : gaps_) holder_mask |= gap.holder_mask;
+  std::erase_if(members, [&](ReplicaIndex member) { return (holder_mask >> member & 1) == 0; });
+  return members;
+}
+
 Position HistoryRepair::skip_lost_positions(PositionRange range) {
   return find_range_end(range, [this](Position position) {
     return is_lost(
@@ -177,7 +211,8 @@ Position HistoryRepair::find_gap_end(PositionRange range,
 }
 
 Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& unavailable,
-                                   TaskRunner& runner) {
+                                   Position& end, TaskRunner& runner) {
+  std::vector<ReplicaIndex> gap_peers;
   const auto read_from_disks = [&](HistoryReadRequest request) {
     request.is_archive_allowed = false;
     if (missing.is_damaged) {
@@ -185,7 +220,7 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
       if (has_entries(page)) return page;
     }
     // Each step of a backfill could otherwise wait for the same peer's timeout.
-    return read_from_peers(request, missing.is_damaged ? 0 : timed_out_mask_.load());
+    return read_from_peers(request, missing.is_damaged ? 0 : timed_out_mask_.load(), &gap_peers);
   };
   if (missing.is_damaged) {
     const auto source = [&](const HistoryReadRequest& request) {
@@ -197,51 +232,56 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
       if (is_absent) unavailable = missing.range;
       return page ? make_lost_error(request.from) : page;
     };
-    return copy_range(missing, source, runner);
+    Status copied = copy_range(missing, source, runner);
+    if (copied || unavailable.get_count() == 0 || !prover_) return copied;
+    CIDREL_ASSIGN_OR_RETURN(const bool has_new_fork, prover_->extend_forks(missing.range, &runner));
+    return has_new_fork ? Status() : copied;
   }
 
   Result<HistoryPage> report = read_from_disks({missing.range.first, 1});
   if (has_entries(report)) {
-    if (const Position end = find_first_position_to_copy(missing.range, runner);
-        end > missing.range.first) {
-      CIDREL_PROBE("history.archived_prefix_skipped");
-      log_event(LogLevel::kInfo, "history_skipped",
-                "the positions {} to {} are archived, so this replica does not copy them",
-                missing.range.first, end - 1);
-      return catalog_.trim_before(end, /*max_spare_bytes=*/0);
-    }
     CIDREL_RETURN_IF_ERROR(copy_range(missing, read_from_disks, runner));
     if (const auto rest = catalog_.find_missing(missing.range.first, missing.range.last))
       backfill_range_ = rest->range;
     return {};
   }
-  if (!report && !is_lost(report)) return report.get_error();
-  const Position end = report ? report->oldest_position : skip_lost_positions(missing.range);
-  unavailable = {missing.range.first, std::clamp(end - 1, missing.range.first, missing.range.last)};
-  // A backfill stops at the peers' retention limit; otherwise it would copy the whole archive.
-  CIDREL_ASSIGN_OR_RETURN(bool is_discarded,
-                          discard_range(unavailable, report ? *report : HistoryPage(), runner));
-  if (is_discarded) return {};
-  if (checker_ == nullptr) return make_lost_error(missing.range.first);
-  report = read_from_archives({missing.range.first, 1});
-  CIDREL_RETURN_IF_ERROR(report);
-  if (has_entries(report)) {
-    return copy_range({{unavailable}}, std::bind_front(&HistoryRepair::read_from_archives, this),
-                      runner);
+  if (is_lost(report)) {
+    end = skip_lost_positions(missing.range);
+  } else if (!gap_peers.empty()) {
+    // A peer that lacks the first position may have later ones, even if another has trimmed those.
+    end = find_gap_end(missing.range, gap_peers);
   }
-  // These entries have expired, or precede the archive.
-  report->dropped_position = report->oldest_position - 1;
-  CIDREL_ASSIGN_OR_RETURN(is_discarded, discard_range(unavailable, *report, runner));
-  return is_discarded ? Status() : make_lost_error(missing.range.first);
+  if (!report && !is_lost(report)) return report.get_error();
+  if (report) end = std::min(end, report->oldest_position);
+  unavailable = {missing.range.first, std::clamp(end - 1, missing.range.first, missing.range.last)};
+  const HistoryPage page = report ? *report : HistoryPage();
+  // What precedes the archive needs no store, so that this replica records it before it is ready.
+  if (const CatalogSummary summary = catalog_.get_summary();
+      checker_ != nullptr && unavailable.first <= page.dropped_position &&
+      unavailable.first == summary.first_position &&
+      unavailable.first == summary.dropped_position + 1 && !checker_->is_inheritance_pending()) {
+    return catalog_.trim_before(std::min(unavailable.last, page.dropped_position) + 1,
+                                /*max_spare_bytes=*/0, page.dropped_position);
+  }
+  // During an outage of this replica's archive, the peers' may still serve the range.
+  const Result<bool> extended = prover_ ? prover_->extend_forks(unavailable, &runner) : false;
+  Status repaired = repair_from_archives(unavailable, page, runner);
+  return repaired || extended ? repaired : extended.get_error();
 }
 
-Position HistoryRepair::find_first_position_to_copy(PositionRange range, TaskRunner& runner) const {
-  const std::vector<ReplicaIndex> peers = order_peers(silent_mask_);
-  if (checker_ == nullptr || peers.empty() || range.first != catalog_.get_first_position())
-    return range.first;
-  // A copy needs no archive, so an outage of the store only makes it longer.
-  const Result<Position> end = checker_->find_skippable_end(range, client_, peers.front(), runner);
-  return end ? *end : range.first;
+Status HistoryRepair::repair_from_archives(PositionRange range, const HistoryPage& report,
+                                           TaskRunner& runner) {
+  // A backfill stops at the peers' retention limit; otherwise it would copy the whole archive.
+  CIDREL_ASSIGN_OR_RETURN(bool is_discarded, discard_range(range, report, runner));
+  if (is_discarded) return {};
+  if (checker_ == nullptr) return make_lost_error(range.first);
+  CIDREL_ASSIGN_OR_RETURN(HistoryPage archived, read_from_archives({range.first, 1}));
+  if (archived.entry_count > 0)
+    return copy_range({{range}}, std::bind_front(&HistoryRepair::read_from_archives, this), runner);
+  // These entries have expired, or precede the archive.
+  archived.dropped_position = archived.oldest_position - 1;
+  CIDREL_ASSIGN_OR_RETURN(is_discarded, discard_range(range, archived, runner));
+  return is_discarded ? Status() : make_lost_error(range.first);
 }
 
 Status HistoryRepair::copy_range(const CatalogEntry& missing, const HistorySource& source,
@@ -277,8 +317,7 @@ Result<HistoryPage> HistoryRepair::read_from_archives(HistoryReadRequest request
   if (has_entries(own_page)) return own_page;
   Result<HistoryPage> page = read_from_peers(request);
   // During an outage of this replica's archive, no entry is known to be absent.
-  const bool is_final =
-      own_page || is_lost(own_page) || indicates_absent_entry(own_page.get_error());
+  const bool is_final = own_page || indicates_unreadable_entry(own_page.get_error());
   return has_entries(page) || is_final ? page : own_page;
 }
 
@@ -371,6 +410,24 @@ std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange rang
   return *std::move(blocks);
 }
 
+std::optional<HistoryPage> HistoryRepair::read_from_other_members(
+    const HistoryReadRequest& request) {
+  std::optional<HistoryPage> trimmed;
+  for (const ReplicaIndex member : peers_.list_other_members()) {
+    if ((silent_mask_ >> member & 1) != 0) continue;
+    Result<HistoryPage> page = read_history_from_replica(client_, member, request);
+    if (has_entries(page)) return *std::move(page);
+    // A member's smaller limit must not turn the peers' loss into a trim.
+    const uint64_t limit = options_.retention_bytes;
+    if (page && page->is_trimmed &&
+        (page->retention_bytes == 0 || (limit > 0 && limit <= page->retention_bytes)) &&
+        (!trimmed || page->oldest_position < trimmed->oldest_position)) {
+      trimmed = *std::move(page);
+    }
+  }
+  return trimmed;
+}
+
 Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request,
                                                    uint64_t unresponsive_mask,
                                                    std::vector<ReplicaIndex>* gap_peers) {
@@ -411,19 +468,25 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       ++lagging_count;
     }
   }
-  const bool has_all_answers = damaged_count + lagging_count == peers.size();
+  const size_t trimmed_count = oldest_positions.size();
+  const bool has_all_answers = damaged_count + lagging_count + trimmed_count == peers.size();
   const bool has_majority = 2 * (lacking_peers.size() + 1) > peers.size() + 1;
+  const bool is_lacking = has_all_answers || !lacking_peers.empty();
   if (gap_peers != nullptr && damaged_count > 0 && (has_all_answers || has_majority))
     *gap_peers = std::move(lacking_peers);
-  if (peers.empty() || (damaged_count > 0 && has_all_answers)) return make_lost_error(request.from);
-  if (oldest_positions.empty() ||
-      (options_.retention_bytes == 0 && 2 * oldest_positions.size() < peers.size())) {
-    return failure;
+  if (trimmed_count > 0 &&
+      (options_.retention_bytes > 0 || 2 * trimmed_count >= peers.size() || has_all_answers)) {
+    return HistoryPage{.is_trimmed = true,
+                       .oldest_position = std::ranges::min(oldest_positions),
+                       .dropped_position = dropped_position,
+                       .retention_bytes = retention_bytes};
   }
-  return HistoryPage{.is_trimmed = true,
-                     .oldest_position = std::ranges::min(oldest_positions),
-                     .dropped_position = dropped_position,
-                     .retention_bytes = retention_bytes};
+  const bool is_lost_on_peers = peers.empty() || (damaged_count > 0 && has_all_answers);
+  if (auto page = is_lacking ? read_from_other_members(request) : std::nullopt;
+      page && (page->entry_count > 0 || is_lost_on_peers)) {
+    return *std::move(page);
+  }
+  return is_lost_on_peers ? make_lost_error(request.from) : failure;
 }
 
 }  // namespace cidrel

@@ -6,6 +6,8 @@
 
 #include "base/peer_order.h"
 #include "history/archive/archive_checker.h"
+#include "history/archive/fork_prover.h"
+#include "history/jobs/member_backoff_client.h"
 
 namespace cidrel {
 
@@ -20,15 +22,15 @@ Position find_range_end(PositionRange range, const std::function<bool(Position)>
 // no durable state: what is missing follows from the catalog.
 class HistoryRepair {
  public:
-  // `own_source` reads this replica's intact blocks. Without an archive, `checker` is null and
-  // `archive_source` is not used.
+  // `own_source` reads this replica's intact blocks. Without an archive, `checker` is null,
+  // `prover` is empty and `archive_source` is not used.
   HistoryRepair(SegmentCatalog& catalog, HistorySource own_source, PeerRpcClient& client,
                 PeerList peers, const HistoryOptions& options, HistorySource archive_source,
-                ArchiveChecker* checker);
+                ArchiveChecker* checker, std::optional<ForkProver> prover);
 
   // Every position through `durable_position` should be in the catalog. Returns true if the step
   // made progress. A range that no source supplies is *absent* if `adopt_orphans`, called with its
-  // last position, returns false. It is *lost* only if it is absent or trimmed on every replica.
+  // last position, returns false. It is *lost* only if it is absent or trimmed on every peer.
   // A StagingDownload is fetching the positions through `backfill_end`.
   Result<bool> run_step(Position backfill_end, Position durable_position, TaskRunner& runner,
                         const std::function<Result<bool>(Position)>& adopt_orphans);
@@ -40,13 +42,18 @@ class HistoryRepair {
   // See History::set_live_peers(). No peer at all means that nothing is known.
   void set_live_peers(const std::vector<ReplicaIndex>& peers);
   // The page is trimmed only if enough peers say so for this replica to give the position up.
+  // If they lack it, the other members are asked too, except during a state transfer.
   // Fails with ENODATA if every peer has answered, none has the position, and some should have it.
   // The peers in `unresponsive_mask` are treated like those that are not live.
-  // After an Error, `gap_peers` has the peers that lack the position, if one of them should have it
-  // and they form a majority with this replica.
+  // Without entries, `gap_peers` has the peers that lack the position, if one of them should have
+  // it and they form a majority with this replica.
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request,
                                       uint64_t unresponsive_mask = 0,
                                       std::vector<ReplicaIndex>* gap_peers = nullptr);
+  // Whether the archive or one of the other members may have what the peers lack.
+  bool has_further_sources() const {
+    return checker_ != nullptr || !peers_.list_other_members().empty();
+  }
   uint64_t get_timed_out_mask() const { return timed_out_mask_; }
   // Each of `gap_peers` lacks the start of `range`. Returns the end of that gap, within `range`.
   Position find_gap_end(PositionRange range, const std::vector<ReplicaIndex>& gap_peers);
@@ -57,6 +64,10 @@ class HistoryRepair {
   PositionRange find_unavailable_range(Position position) const;
   // The same, if the archive cannot fill it either.
   std::optional<PositionRange> find_lost_range(Position position) const;
+  // The same, if the other members have confirmed it too.
+  std::optional<PositionRange> find_range_lost_by_all_members(Position position) const;
+  // Returns the other members that may have entries which the peers lack.
+  std::vector<ReplicaIndex> list_possible_holders() const;
   // Returns blocks from the start of `range`, or none if the first live peer sends no valid ones.
   // It is several times faster than reading entries, since nothing has to be compressed again.
   std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
@@ -71,6 +82,7 @@ class HistoryRepair {
   struct Gap {
     PositionRange range;
     bool is_lost = false;
+    uint64_t holder_mask = 0;  // The other members that have not confirmed its absence.
   };
 
   // From the preferred one on, with those in `silent_mask` last.
@@ -78,13 +90,19 @@ class HistoryRepair {
   Gap find_gap(Position position) const;
   // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
   Position skip_lost_positions(PositionRange range);
-  // Returns the start of `range` that is absent or trimmed on every peer, which may be empty.
-  PositionRange confirm_absence(PositionRange range);
+  // Returns a page with entries, else a trimmed one that this replica may follow, else nothing.
+  std::optional<HistoryPage> read_from_other_members(const HistoryReadRequest& request);
+  // Returns the start of `range` that is absent or trimmed on `member`, which may be empty.
+  PositionRange fetch_absent_range(ReplicaIndex member, PositionRange range);
+  // For a `range` that no source supplies. The result is lost if every peer confirms its start.
+  Gap confirm_absence(PositionRange range);
   // Sets `unavailable` to the first part of `missing` that no peer's disk serves at present. Fails
-  // with ENODATA if no archive has its first position either.
-  Status repair_range(const CatalogEntry& missing, PositionRange& unavailable, TaskRunner& runner);
-  // For a missing `range` whose start the preferred peer stores. The earlier ones are archived.
-  Position find_first_position_to_copy(PositionRange range, TaskRunner& runner) const;
+  // with ENODATA if no archive has its first position either. After an Error, it may lower `end` to
+  // the next position that a source may have.
+  Status repair_range(const CatalogEntry& missing, PositionRange& unavailable, Position& end,
+                      TaskRunner& runner);
+  // For a `range` that the peers' disks lack. `report` is their answer.
+  Status repair_from_archives(PositionRange range, const HistoryPage& report, TaskRunner& runner);
   Status copy_range(const CatalogEntry& missing, const HistorySource& source, TaskRunner& runner);
   // Reads from this replica's archive, and else from the peers, whose archive may be another one.
   Result<HistoryPage> read_from_archives(HistoryReadRequest request);
@@ -94,7 +112,7 @@ class HistoryRepair {
 
   SegmentCatalog& catalog_;
   const HistorySource own_source_;
-  PeerRpcClient& client_;
+  MemberBackoffClient client_;
   const PeerList peers_;
   std::atomic<ReplicaIndex> preferred_peer_ = kMaxReplicas;  // None at first.
   std::atomic<uint64_t> silent_mask_ = 0;                    // By ReplicaIndex.
@@ -104,6 +122,7 @@ class HistoryRepair {
   const HistoryOptions options_;
   const HistorySource archive_source_;
   ArchiveChecker* const checker_;
+  std::optional<ForkProver> prover_;
   PositionRange backfill_range_;
   mutable std::mutex gaps_mutex_;
   std::vector<Gap> gaps_;                     // As of the last step without progress.

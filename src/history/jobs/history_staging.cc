@@ -150,7 +150,7 @@ Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
       if (gap_peers.empty()) return page.get_error();
       // The majority may need this replica to commit. The repair keeps asking every peer.
       const Position end = repair_.find_gap_end(range, gap_peers);
-      if (page.get_error().error_number == ENODATA) {
+      if (page.get_error().error_number == ENODATA && !repair_.has_further_sources()) {
         log_event(LogLevel::kError, "history_lost", "{}", page.get_error().message);
       } else {
         log_event(LogLevel::kWarning, "history_repair_failed",

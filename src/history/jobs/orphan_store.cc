@@ -167,8 +167,7 @@ Result<HistoryPage> OrphanStore::read_archive(const HistoryReadRequest& request)
   Result<HistoryPage> page = archive_source_(request);
   if (page) return page;
   const Error& error = page.get_error();
-  if (error.error_number == kUnavailableObjectError || indicates_absent_entry(error))
-    return HistoryPage();
+  if (indicates_unreadable_entry(error)) return HistoryPage();
   return Error{error.message, EAGAIN};
 }
 
@@ -222,21 +221,11 @@ Result<std::optional<HashPoint>> OrphanStore::find_archive_match(const HistorySo
   return match;
 }
 
-std::optional<HashPoint> OrphanStore::find_anchor(Position position) const {
-  const std::optional<HashPoint> checkpoint = catalog_.find_hash_point(position);
-  const std::optional<CatalogEntry> next = catalog_.find_at_or_after(position + 1);
-  if (!next || !next->previous_hash || next->range.first <= position ||
-      (checkpoint && checkpoint->position < next->range.first)) {
-    return checkpoint;
-  }
-  return HashPoint{next->range.first - 1, *next->previous_hash};
-}
-
 Result<std::optional<HashPoint>> OrphanStore::find_last_match(const Orphan& orphan,
                                                               const HistorySource& source,
                                                               PositionRange range) {
   std::optional<HashPoint> match;
-  const std::optional<HashPoint> anchor = find_anchor(range.last);
+  const std::optional<HashPoint> anchor = catalog_.find_anchor(range.last);
   if (range.get_count() == 0 || !anchor) return match;
   if (anchor->position == range.last) {
     CIDREL_ASSIGN_OR_RETURN(const auto hash,

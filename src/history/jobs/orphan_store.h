@@ -72,8 +72,6 @@ class OrphanStore {
   // `source` has the archive's request hash there.
   Result<std::optional<HashPoint>> find_archive_match(const HistorySource& source,
                                                       PositionRange range) const;
-  // Returns a known hash at or after the missing `position`: at the gap's end, or a checkpoint's.
-  std::optional<HashPoint> find_anchor(Position position) const;
 
   SegmentCatalog& catalog_;
   const uint64_t block_bytes_;

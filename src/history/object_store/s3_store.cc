@@ -59,12 +59,13 @@ bool is_loopback_host(const std::string& host) {
   return host == "localhost";
 }
 
-// The Error has no number, because callers take ENOENT for the absence of an object.
+// The Error has EAGAIN, because a rotation may be rewriting the file, and because callers take
+// ENOENT for the absence of an object.
 Result<S3Credentials> read_credentials(FileSystem& file_system, const std::string& path) {
   const Result<Bytes> text = read_whole_file(file_system, path);
-  if (!text) return make_error("log.archive_s3_credentials_file: {}", text.get_error().message);
+  if (!text) return Error{"log.archive_s3_credentials_file: " + text.get_error().message, EAGAIN};
   Result<S3Credentials> credentials = parse_s3_credentials(*text);
-  if (!credentials) return make_error("{}: {}", path, credentials.get_error().message);
+  if (!credentials) return Error{path + ": " + credentials.get_error().message, EAGAIN};
   return credentials;
 }
 
@@ -83,8 +84,11 @@ XmlTree parse_xml(const Bytes& text) {
 // Returns EAGAIN for a failure that may pass.
 int classify_failure(unsigned status, std::string_view code) {
   if (code == "NoSuchKey" || code == "InvalidObjectState") return kUnavailableObjectError;
+  // Every requested range is within an intact object, so this one is empty or truncated.
+  if (status == 416) return EBADMSG;
   const bool is_transient = (status >= 500 && status != 501) || status == 408 || status == 429 ||
-                            code == "RequestTimeout";
+                            code == "RequestTimeout" || code == "OperationAborted" ||
+                            code == "ExpiredToken" || code == "TokenRefreshRequired";
   return is_transient ? EAGAIN : 0;
 }
 

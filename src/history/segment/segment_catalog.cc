@@ -63,6 +63,15 @@ std::optional<HashPoint> SegmentCatalog::find_hash_point(Position position) cons
   return std::nullopt;
 }
 
+std::optional<HashPoint> SegmentCatalog::find_anchor(Position position) const {
+  const std::optional<HashPoint> checkpoint = find_hash_point(position);
+  std::optional<CatalogEntry> next = find_at_or_after(position + 1);
+  if (next && next->range.first <= position) next = find_at_or_after(next->range.last + 1);
+  if (!next || !next->previous_hash || (checkpoint && checkpoint->position < next->range.first))
+    return checkpoint;
+  return HashPoint{next->range.first - 1, *next->previous_hash};
+}
+
 void SegmentCatalog::add_inherited_range(const InheritedRange& range) {
   const std::scoped_lock lock(mutex_);
   log_prefix_.branches.append_branches({.commit_epoch = range.commit_epoch});
@@ -293,7 +302,8 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   bounds_.first_position = std::min(bounds_.first_position, last_position + 1);
   if (is_archive_abandoned || bounds_.dropped_position >= bounds_.first_position)
     bounds_.dropped_position = bounds_.first_position - 1;
-  if (std::exchange(bounds_.archive_location, archive_location) != archive_location) {
+  if (std::exchange(bounds_.archive_location, archive_location) != archive_location ||
+      is_archive_abandoned) {
     bounds_.archived_position = {};
   }
   // Trimming without an archive raises `archived_position` over entries of any log.

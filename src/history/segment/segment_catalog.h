@@ -93,6 +93,8 @@ class SegmentCatalog {
   void add_hash_point(const HashPoint& point);
   // Returns the first checkpoint's hash at or after `position`.
   std::optional<HashPoint> find_hash_point(Position position) const;
+  // Returns a known hash at or after the missing `position`: at the gap's end, or a checkpoint's.
+  std::optional<HashPoint> find_anchor(Position position) const;
   void add_inherited_range(const InheritedRange& range);
   InheritedRanges get_inherited_ranges() const;
   // See LogPrefix::check_range().

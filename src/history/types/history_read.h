@@ -81,6 +81,11 @@ inline bool indicates_absent_entry(const Error& error) {
   return error.error_number == ENOENT || error.error_number == EBADMSG;
 }
 
+// The same, or that an archive cannot serve it. An outage is neither.
+inline bool indicates_unreadable_entry(const Error& error) {
+  return indicates_absent_entry(error) || error.error_number == kUnavailableObjectError;
+}
+
 // Blocks for one RPC, and checks that the page decodes. The replica never waits for a position to
 // commit. After an Error the caller should try another replica.
 Result<HistoryPage> read_history_from_replica(PeerRpcClient& client, ReplicaIndex replica,

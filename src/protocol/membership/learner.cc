@@ -72,6 +72,12 @@ MonotonicTime Learner::tick(LogIndex final_index) {
                                     : kIdleHeartbeatInterval);
 }
 
+void Learner::reset_progress() {
+  samples_.clear();
+  current_time_.reset();
+  highest_stored_index_ = {};
+}
+
 bool Learner::has_source() const {
   return peers_.select([&](const Peer& peer) {
     return peer.is_alive(context_.now.monotonic) &&

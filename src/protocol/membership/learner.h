@@ -18,6 +18,8 @@ class Learner {
   void handle_reply(ReplicaIndex source, const LearnerReply& reply);
   // Returns the time of the next call.
   MonotonicTime tick(LogIndex final_index);
+  // Forgets the indexes of the sources and of this member, which may belong to different logs.
+  void reset_progress();
 
   // Returns, once, the reply of a source whose log replaces this member's.
   std::optional<LearnerReply> take_successor_log() { return std::exchange(successor_log_, {}); }

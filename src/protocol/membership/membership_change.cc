@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/peer_order.h"
 #include "base/replica_names.h"
 #include "protocol/types/leader_payload.h"
 
@@ -134,6 +135,9 @@ void publish_replica_names(const Membership& membership, const std::vector<Membe
   std::ranges::transform(routes, names.begin(), [&](MemberSlot slot) {
     return std::ranges::find(members, slot, &Member::slot)->name;
   });
+  while (names.size() < kFirstSlotIndex + kMaxMembers)
+    names.push_back(fmt::format("replica {}", names.size()));
+  for (const Member& member : members) names[kFirstSlotIndex + member.slot] = member.name;
   set_replica_names(std::move(names));
 }
 

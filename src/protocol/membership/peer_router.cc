@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/peer_order.h"
+
 namespace cidrel {
 namespace {
 
@@ -44,8 +46,9 @@ void PeerRouter::multicast(ReplicaMask destinations, ByteView message) {
 }
 
 Result<Bytes> PeerRouter::call(ReplicaIndex replica, std::string_view method, ByteView request) {
-  const MemberSlot slot = slots_.at(replica);
-  if (slot == kMaxMembers)
+  const MemberSlot slot =
+      replica >= kFirstSlotIndex ? replica - kFirstSlotIndex : slots_.at(replica).load();
+  if (slot >= kMaxMembers)
     return make_system_error(EHOSTUNREACH, "this generation has no replica {}", replica);
   return client_->call(slot, method, request);
 }

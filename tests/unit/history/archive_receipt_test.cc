@@ -1,4 +1,3 @@
-#include "history/segment/segment_name.h"
 #include "support/metric_table.h"
 #include "unit/history/history_harness.h"
 
@@ -81,18 +80,16 @@ class ArchivedReplacementTest : public ArchiveReceiptTest {
   }
 };
 
-TEST_F(ArchivedReplacementTest, CopiesOnlyTheNewestSegments) {
+TEST_F(ArchivedReplacementTest, CopiesEverythingDespiteTheListingOfADamagedObject) {
   archive_on_all_replicas();
-  const uint64_t first_position = replace_replica();
-  EXPECT_GT(first_position, 1400);
-  EXPECT_LT(first_position, 1900);
+  archive_disk.flip_bit(list_segments(archive_disk)[3], 999);
+  EXPECT_EQ(replace_replica(), 1);
 }
 
-TEST_F(ArchivedReplacementTest, CopiesEverythingFromAMissingObjectOn) {
+TEST_F(ArchivedReplacementTest, CopiesEverythingIfAnObjectIsMissing) {
   archive_on_all_replicas();
-  const std::string path = list_segments(archive_disk)[3];
-  ASSERT_TRUE(archive_disk.remove_file(path));
-  EXPECT_EQ(replace_replica(), parse_segment_name(path.substr(path.rfind('/') + 1))->first.value);
+  ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk)[3]));
+  EXPECT_EQ(replace_replica(), 1);
 }
 
 TEST_F(ArchivedReplacementTest, CopiesEverythingIfObjectsMayExpire) {

@@ -88,14 +88,14 @@ class HistoryHarness {
     replica.status = {};
     CIDREL_ASSIGN_OR_RETURN(
         replica.history,
-        History::open(
-            {replica.disk, replica.runners, client, "/history", "cluster", index,
-             static_cast<uint32_t>(replicas.size()), PeerList(index, replicas.size()),
-             archive_store, "/history.staging", [&replica] { return replica.log; },
-             replica.stored_log,
-             /*untagged_segments=*/{}, hasher, /*write_untagged_segments=*/{}, find_write_hash},
-            options, replica.checkpoint_position, replica.branches, replica.inherited_ranges,
-            replica.request_hash));
+        History::open({replica.disk, replica.runners, client, "/history", "cluster", index,
+                       static_cast<uint32_t>(replicas.size()), PeerList(index, replicas.size()),
+                       archive_store, "/history.staging", [&replica] { return replica.log; },
+                       replica.stored_log,
+                       /*untagged_segments=*/{}, hasher, /*write_untagged_segments=*/{},
+                       find_write_hash, derive_request_hashes},
+                      options, replica.checkpoint_position, replica.branches,
+                      replica.inherited_ranges, replica.request_hash));
     replica.history->set_checkpoint_position(replica.checkpoint_position);
     replica.history->register_methods(servers.get_server(index));
     return {};
@@ -177,6 +177,7 @@ class HistoryHarness {
   std::shared_ptr<ObjectStore> archive_store;
   EntryHasher hasher;
   WriteHashSource find_write_hash;
+  RequestHashDeriver derive_request_hashes;
   HistoryOptions options{.segment_bytes = 8 << 10, .block_bytes = 1 << 10, .retry_interval = 2ms};
   std::deque<Replica> replicas;
 };

@@ -1,5 +1,7 @@
 // An uncommitted orphan can have other attempts of the committed requests, with other times.
 
+#include <gtest/gtest-spi.h>
+
 #include "support/metric_table.h"
 #include "unit/history/history_harness.h"
 
@@ -95,6 +97,19 @@ TEST_F(OrphanTimeTest, EntriesAdoptedDuringAnOutageOfThePeersHaveTheArchivedTime
   for (const ReplicaIndex index : {0, 1})
     replicas[index].history->register_methods(servers.get_server(index));
   expect_committed_entries();
+}
+
+TEST_F(OrphanTimeTest, KnownIssueLastCopyInAnOrphanHasTheTimeOfItsAttempt) {
+  for (const ReplicaIndex index : {0, 1}) stop_replica(index);
+  for (const std::string& path : list_segments(archive_disk))
+    ASSERT_TRUE(archive_disk.remove_file(path));
+  transfer_state();
+  ASSERT_TRUE(wait_until([&] { return replicas[2].history->get_missing_count() == 0; }));
+  const Result<HistoryPage> page = get_source(2)({{kLastPosition}, 1});
+  HistoryEntry entry;
+  ASSERT_TRUE(page && ByteReader(page->entries).read(entry));
+  EXPECT_EQ(entry.command, make_command(kLastPosition));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry.wall_time_us, int64_t{kLastPosition}), "wall_time_us");
 }
 
 }  // namespace

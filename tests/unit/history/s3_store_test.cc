@@ -82,6 +82,13 @@ TEST_F(S3StoreTest, MissingCredentialsAreAnOutageAndNotALoss) {
   EXPECT_FALSE(indicates_absent_entry(status.get_error()));
 }
 
+TEST_F(S3StoreTest, IncompleteCredentialsAreATransientFailure) {
+  EXPECT_EQ(check_credentials("").get_error().error_number, EAGAIN);
+  ASSERT_TRUE(disk_.remove_file("/credentials"));
+  const Status status = check_s3_credentials(disk_, {.s3_credentials_file = "/credentials"});
+  EXPECT_EQ(status.get_error().error_number, EAGAIN);
+}
+
 TEST_F(S3StoreTest, RefusesQuotesAndCommentsWithoutQuotingTheValue) {
   const std::string prefix = "aws_access_key_id = id\naws_secret_access_key = ";
   EXPECT_TRUE(check_credentials(prefix + "hidden/+=#\r\n"));

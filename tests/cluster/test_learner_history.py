@@ -1,0 +1,40 @@
+"""History that only a learner has."""
+
+import subprocess
+
+from harness import BINARY, wait_until
+from test_log_identity import append_entries, read_request_ids
+
+VOTERS = ["replica-0", "replica-1", "replica-2"]
+LEARNER = "replica-3"
+
+
+def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1, "--enable-faults",
+                            "--set", "log.always_compress=true", "--set", "log.segment_bytes=65536",
+                            "--set", "storage.checkpoint_interval_bytes=1048576")
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    request_ids = append_entries(cluster, "entry", 8000)
+    wait_until(lambda: all(
+        status["checkpoint_index"] > 0 and status["commit_position"] == len(request_ids)
+        for status in map(cluster.get_node_status, VOTERS + [LEARNER])))
+    cluster.stop()
+    for name in VOTERS:
+        min((cluster.get_data_directory(name) / "history").glob("*.segment")).unlink()
+    for name in VOTERS + ["proxy-0"]:
+        cluster.start_node(name)
+    cluster.wait_until_ready(*VOTERS, "proxy-0")
+    wait_until(lambda: f"start or remove {LEARNER}" in cluster.get_node_status(VOTERS[0])["reason"])
+
+    # The learner answers the command, but not the voters.
+    cluster.run_with_config("fault", "partition", ",".join(VOTERS), LEARNER, check=False)
+    cluster.start_node(LEARNER)
+    cluster.get_node_status(LEARNER)
+    with subprocess.Popen([BINARY, "member", "remove", "--config", cluster.config_path, LEARNER],
+                          stderr=subprocess.PIPE, text=True) as removal:
+        assert f"it lacks log entries that {LEARNER} may have" in removal.stderr.readline()
+        cluster.inject_fault("heal")
+        errors = removal.stderr.read()
+        assert removal.wait() == 0, errors
+    assert read_request_ids(cluster) == request_ids

@@ -1,0 +1,249 @@
+// No last copy is deleted on trust, and an archived entry of the log stays readable.
+
+#include <gmock/gmock.h>
+
+#include "clock/software_clock.h"
+#include "support/metric_table.h"
+#include "unit/history/history_harness.h"
+
+namespace cidrel {
+namespace {
+
+constexpr uint64_t kLimitBytes = 40 << 10;
+
+class LastCopyTest : public testing::Test, protected HistoryHarness {
+ protected:
+  explicit LastCopyTest(uint32_t replica_count = 3) : HistoryHarness(replica_count) {
+    hasher = [](Position position, ByteView entries) -> Result<std::vector<Hash128>> {
+      std::vector<Hash128> terms;
+      ByteReader reader(entries);
+      for (HistoryEntry entry; reader.read(entry); ++position)
+        terms.push_back(compute_hash128(entry.command, position.value));
+      return terms;
+    };
+    for (Replica& replica : replicas) {
+      replica.log.id = 7;
+      replica.request_hash = Hash128();
+    }
+    enable_archive();
+  }
+
+  static Hash128 compute_request_hash(uint64_t last, uint64_t log_id = 0) {
+    Hash128 hash;
+    for (uint64_t position = 1; position <= last; ++position)
+      hash = hash + compute_hash128(make_command(position, log_id), position);
+    return hash;
+  }
+
+  bool commit_through(ReplicaIndex index, uint64_t last, uint64_t log_id = 0) {
+    Replica& replica = replicas[index];
+    for (Position position = replica.history->get_last_position() + 1; position.value <= last;
+         ++position) {
+      const Bytes command = make_command(position.value, log_id);
+      replica.history->append(position,
+                              {first_time_us_ + static_cast<int64_t>(position.value), command,
+                               std::to_string(position.value)},
+                              locate_command(position.value));
+      replica.request_hash = *replica.request_hash + compute_hash128(command, position.value);
+      replica.history->set_request_hash(*replica.request_hash);
+    }
+    return commit_checkpoint(index, last);
+  }
+  bool wait_for_archive(ReplicaIndex index) {
+    return wait_until([&] {
+      return collect_metric_table(*replicas[index].history).at("history_unarchived_entries") == 0;
+    });
+  }
+  bool archive_through(ReplicaIndex index, uint64_t last, uint64_t log_id = 0) {
+    return commit_through(index, last, log_id) && wait_for_archive(index);
+  }
+  bool wait_for_trim(ReplicaIndex index, uint64_t position) {
+    return wait_until([&] { return get_first_local_position(index) > position; });
+  }
+  bool wait_for_repair(ReplicaIndex index) {
+    return wait_until([&] { return replicas[index].history->get_missing_count() == 0; });
+  }
+  // The replica has the checkpoint at `position`, and no history.
+  Status open_without_history(ReplicaIndex index, uint64_t position, uint64_t log_id = 0) {
+    stop_replica(index);
+    replicas[index].disk.wipe();
+    replicas[index].checkpoint_position = {position};
+    replicas[index].request_hash = compute_request_hash(position, log_id);
+    return open_replica(index);
+  }
+  // As after a restore from a backup whose log begins after `position`.
+  Status open_restored(ReplicaIndex index, uint64_t position) {
+    Replica& replica = replicas[index];
+    CIDREL_RETURN_IF_ERROR(
+        copy_history({}, {{position + 1}, {position}}, replica.disk, "/history", "cluster"));
+    replica.checkpoint_position = {position};
+    replica.request_hash = compute_request_hash(position);
+    return open_replica(index);
+  }
+  void remove_all_objects() {
+    for (const std::string& path : list_segments(archive_disk))
+      ASSERT_TRUE(archive_disk.remove_file(path));
+  }
+  static PositionRange parse_range(const std::string& path) {
+    return *parse_segment_name(path.substr(path.rfind('/') + 1));
+  }
+  void expect_trimmed_before(ReplicaIndex index, Position position, Position oldest_position) {
+    const Result<HistoryPage> page = get_source(index)({position, 1});
+    ASSERT_TRUE(page) << page.get_error().message;
+    EXPECT_TRUE(page->is_trimmed);
+    EXPECT_EQ(page->oldest_position, oldest_position);
+  }
+
+  int64_t first_time_us_ = 0;
+};
+
+class SoleCopyTest : public LastCopyTest {
+ protected:
+  SoleCopyTest() : LastCopyTest(1) {}
+};
+
+TEST_F(SoleCopyTest, AbandonedExpiringArchiveIsRefilled) {
+  options.archive.has_expiry = true;
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 1000));
+  remove_all_objects();
+  options.archive.abandoned_location = "/archive/cluster";
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 1100));
+  EXPECT_TRUE(
+      check_entries(*open_history_archive(archive_disk, {"/archive"}, "cluster"), {{1}, {1000}}));
+}
+
+TEST_F(SoleCopyTest, ExpiryJustifiesNoTrim) {
+  options.archive.has_expiry = true;
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 1000));
+  remove_all_objects();
+  options.retention_bytes = kLimitBytes;
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 2000) && wait_for_trim(0, 1000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
+}
+
+TEST_F(SoleCopyTest, RecentGapIsNoExpiry) {
+  options.archive.has_expiry = true;
+  options.retention_bytes = kLimitBytes;
+  first_time_us_ = read_wall_time() / 1us;
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 2000) && wait_for_trim(0, 1000));
+  const std::string path = list_segments(archive_disk)[3];
+  const PositionRange gap = parse_range(path);
+  ASSERT_TRUE(archive_disk.remove_file(path));
+  for (const Position position : {gap.first, gap.last}) {
+    const Result<HistoryPage> page = get_source(0)({position, 1});
+    ASSERT_FALSE(page);
+    EXPECT_EQ(page.get_error().error_number, kUnavailableObjectError);
+  }
+  ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, gap));
+  expect_trimmed_before(0, gap.first, gap.last + 1);
+}
+
+TEST_F(SoleCopyTest, ScrubUploadsARecentObjectAgainDespiteExpiry) {
+  options.archive.has_expiry = true;
+  options.scrub_interval = 100ms;
+  first_time_us_ = read_wall_time() / 1us;
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 1000));
+  ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk)[3]));
+  run_for(400ms);
+  const auto ranges = verify_history_ranges(*open_history_archive(
+      archive_disk, {.directory = "/archive", .has_expiry = true}, "cluster"));
+  ASSERT_TRUE(ranges);
+  EXPECT_THAT(*ranges, testing::ElementsAre(PositionRange{{1}, {1000}}));
+}
+
+TEST_F(SoleCopyTest, DamagedObjectIsTrimmedOnceDeclared) {
+  options.retention_bytes = kLimitBytes;
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 2000) && wait_for_trim(0, 1000));
+  const std::string path = list_segments(archive_disk)[3];
+  const PositionRange range = parse_range(path);
+  archive_disk.truncate_file(path, 100);
+  EXPECT_FALSE(get_source(0)({range.first, 1}));
+  EXPECT_FALSE(declare_range(ForkKind::kAbsentRange, {range.first, range.last + 1}));
+  ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, range));
+  expect_trimmed_before(0, range.first, range.last + 1);
+}
+
+// Log 7 has archived the positions 1 to 1000, and log 8 replaces it.
+class ReplacedLogTest : public SoleCopyTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(open_replica(0) && archive_through(0, 1000));
+    stop_replica(0);
+    replicas[0].log = {.id = 8, .replaced_ids = {7}};
+  }
+};
+
+TEST_F(ReplacedLogTest, CheckpointHashProvesTheArchivedPrefix) {
+  ASSERT_TRUE(open_without_history(0, 800) && wait_for_repair(0));
+  ASSERT_TRUE(archive_through(0, 1200, /*log_id=*/1));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {800}}));
+  const auto archive = open_history_archive(archive_disk, {"/archive"}, "cluster", "8");
+  ASSERT_TRUE(archive);
+  EXPECT_TRUE(check_entries(*archive, {{1}, {800}}));
+  EXPECT_TRUE(check_entries(*archive, {{801}, {1200}}, /*log_id=*/1));
+}
+
+TEST_F(ReplacedLogTest, DerivedHashProvesAnArchiveThatEndsInsideTheGap) {
+  derive_request_hashes = [](PositionRange range, const HashPoint& /*anchor*/) {
+    return std::vector{compute_request_hash(range.last.value)};
+  };
+  ASSERT_TRUE(open_without_history(0, 1100));
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->get_missing_count() == 100; }));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {1000}}));
+}
+
+TEST_F(ReplacedLogTest, AnotherHashProvesNothing) {
+  ASSERT_TRUE(open_without_history(0, 800, /*log_id=*/1));
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->is_lost({1}); }));
+  EXPECT_FALSE(get_source(0)({Position{1}, 1}));
+}
+
+TEST_F(LastCopyTest, TrimmedPrefixIsRecordedDuringAnOutageOfTheStore) {
+  for (const ReplicaIndex index : {0U, 1U})
+    ASSERT_TRUE(open_restored(index, 1000) && archive_through(index, 1200));
+  archive_disk.crash_process();
+  ASSERT_TRUE(open_without_history(2, 1200) && wait_for_repair(2));
+  EXPECT_EQ(replicas[2].history->find_archived_range()->first, Position{1001});
+}
+
+TEST_F(SoleCopyTest, TrimmedPrefixIsTakenFromTheArchivesRecord) {
+  ASSERT_TRUE(open_restored(0, 1000) && archive_through(0, 1200));
+  ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk).back()));
+  ASSERT_TRUE(open_without_history(0, 1200) && wait_for_trim(0, 1000));
+  expect_trimmed_before(0, {1}, {1001});
+}
+
+TEST_F(LastCopyTest, EntryWithAnotherTimeStopsNoArchiving) {
+  options.retention_bytes = kLimitBytes;
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 200));
+  stop_replica(0);
+  first_time_us_ = 1;
+  ASSERT_TRUE(open_replica(1) && archive_through(1, 2000));
+  EXPECT_TRUE(wait_for_trim(1, 1000));
+}
+
+// Only replica 0 has the history, which begins at position 1001.
+class SingleHolderTest : public LastCopyTest {
+ protected:
+  SingleHolderTest() : LastCopyTest(5) { archive_store = nullptr; }
+
+  void SetUp() override { ASSERT_TRUE(open_restored(0, 1000) && commit_through(0, 1500)); }
+};
+
+TEST_F(SingleHolderTest, EmptyReplicasCopyItAndBecomeComplete) {
+  for (ReplicaIndex index = 1; index < 5; ++index) ASSERT_TRUE(open_without_history(index, 1500));
+  for (ReplicaIndex index = 1; index < 5; ++index) {
+    ASSERT_TRUE(wait_for_repair(index));
+    expect_trimmed_before(index, {1}, {1001});
+    EXPECT_TRUE(check_entries(get_source(index), {{1001}, {1500}}));
+  }
+}
+
+TEST_F(SingleHolderTest, UnreachableReplicaDelaysOnlyTheTrimmedPrefix) {
+  for (ReplicaIndex index = 1; index < 4; ++index) ASSERT_TRUE(open_without_history(index, 1500));
+  ASSERT_TRUE(wait_until([&] { return replicas[1].history->get_missing_count() == 1000; }));
+  EXPECT_TRUE(check_entries(get_source(1), {{1001}, {1500}}));
+}
+
+}  // namespace
+}  // namespace cidrel
