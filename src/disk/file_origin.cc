@@ -5,6 +5,8 @@
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 
+#include <filesystem>
+
 #include "os/text_file.h"
 
 namespace cidrel {
@@ -46,6 +48,22 @@ Result<FileOrigin> read_posix_file_origin(const std::string& path) {
       .birth_time = (file.stx_mask & STATX_BTIME) != 0 ? convert_timestamp(file.stx_btime) : 0ns,
       .change_time = convert_timestamp(file.stx_ctime),
       .modification_time = convert_timestamp(file.stx_mtime)};
+}
+
+// These file systems create a directory in sysfs for each superblock, and sysfs reuses no inode
+// number. A mount ID would also change with the mount namespace.
+uint64_t read_posix_mount_instance(const std::string& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return 0;
+  std::error_code error;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev)), error);
+  if (error) return 0;
+  for (const char* type : {"ext4", "xfs", "f2fs"}) {
+    const std::string directory = fmt::format("/sys/fs/{}/{}", type, device.filename().string());
+    if (::stat(directory.c_str(), &status) == 0) return status.st_ino;
+  }
+  return 0;
 }
 
 }  // namespace cidrel

@@ -128,6 +128,10 @@ class FileSystem {
                                   const std::string& /*model_directory*/) {}
   virtual Result<DiskSpace> get_space(const std::string& path) = 0;
   virtual Result<FileOrigin> get_file_origin(const std::string& path) = 0;
+  // Identifies the mounted instance of the file system of `path` until a reboot, or is 0 if
+  // unknown. It changes once the last mount has ended, but not with a bind mount or a mount
+  // namespace.
+  virtual uint64_t get_mount_instance(const std::string& /*path*/) { return 0; }
   // Returns the absolute form of an existing `path`, without symbolic links, `.` or `..`.
   virtual Result<std::string> get_canonical_path(const std::string& path) { return path; }
 

@@ -257,6 +257,10 @@ class PosixFileSystem final : public FileSystem {
     return read_posix_file_origin(path);
   }
 
+  uint64_t get_mount_instance(const std::string& path) override {
+    return read_posix_mount_instance(path);
+  }
+
   Result<std::string> get_canonical_path(const std::string& path) override {
     std::error_code error;
     std::string canonical_path = std::filesystem::canonical(path, error);

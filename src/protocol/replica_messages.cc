@@ -302,7 +302,6 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
                       .delays = leadership_.get_own_delays(),
                       .incarnations = context_.metadata.get_public_incarnations(),
-                      .digest = context_.execution.get_summary().digest,
                       .id_loss_count = context_.execution.get_id_loss_count(),
                       .own_mark = disk_marks_.get_own_mark(),
                       .is_role_durable = is_role_durable(),
@@ -316,6 +315,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   for_each_replica(destinations, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
+    heartbeat.digest = divergence_detector_.choose_heartbeat_digest(heartbeat.sequence);
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
     heartbeat.comparison_point = lineage_tracker_.find_comparison_point(replica);
     heartbeat.knew_receiver_before_bootstrap = peer.was_known_before_bootstrap;

@@ -110,8 +110,8 @@ ReplicaStatus Replica::get_status() const {
                     catch_up_.needs_checkpoint() ? "a checkpoint" : "the log");
   } else if (const auto index = divergence_detector_.find_disputed_index()) {
     status.reason = fmt::format(
-        "another replica may have a different position at index {}; no command is answered "
-        "until {} replicas agree, so start all of them",
+        "another replica may have a different position or state hash at index {}; no command is "
+        "answered until {} replicas agree, so start all of them",
         *index, context_.quorums.get_majority());
   } else if (is_backlogged_leader()) {
     status.reason = fmt::format("{} commands behind; the leader has executed {} of {} log entries",

@@ -46,7 +46,8 @@ using HighWaterMark = std::pair<uint64_t, WalSequence>;
 constexpr size_t kSequenceWord = 0;
 constexpr size_t kGenerationWord = 1;
 constexpr size_t kBootIdWord = 2;
-constexpr size_t kFirstTokenWord = 8;  // In the mark that names the owner of a path.
+constexpr size_t kMountInstanceWord = 3;  // 0 if unknown, as up to release 0.4.0.
+constexpr size_t kFirstTokenWord = 8;     // In the mark that names the owner of a path.
 
 uint64_t compute_anchor_checksum(const FileOrigin& anchor) {
   return compute_checksum(
@@ -177,11 +178,16 @@ HighWaterMark read_mark(FileSystem& file_system, const std::string& name) {
                                                                  : HighWaterMark();
 }
 
-bool has_boot_id(FileSystem& file_system, const std::string& path, const OriginRecord& record) {
+// Whether the mark has covered the directory since its last start. A file system that has been
+// unmounted may have run on another machine, and been rolled back to its earlier `boot_id`.
+bool is_mark_valid(FileSystem& file_system, const std::string& path, const OriginRecord& record,
+                   uint64_t mount_instance) {
   const auto memory = file_system.map_shared_memory(get_mark_name(path, record), std::nullopt);
-  return memory && (*memory)->get_bytes().size() == kIoAlignment &&
-         load_mark(**memory) != HighWaterMark() &&
-         get_mark_word(**memory, kBootIdWord).load() == record.boot_id;
+  if (!memory || (*memory)->get_bytes().size() != kIoAlignment) return false;
+  const uint64_t marked_instance = get_mark_word(**memory, kMountInstanceWord).load();
+  return load_mark(**memory) != HighWaterMark() &&
+         get_mark_word(**memory, kBootIdWord).load() == record.boot_id &&
+         (marked_instance == mount_instance || marked_instance == 0 || mount_instance == 0);
 }
 
 // Returns null if the machine has no usable shared memory. A new mark is 0.
@@ -276,8 +282,9 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   const HighWaterMark mark = std::max(read_mark(file_system, get_mark_name(path, record)),
                                       read_mark(file_system, get_mark_name(previous_path, record)));
   // If the device has since run on another machine, this one's mark cannot expose a rollback.
-  const bool has_valid_mark =
-      has_boot_id(file_system, path, record) || has_boot_id(file_system, previous_path, record);
+  const uint64_t mount_instance = file_system.get_mount_instance(directory);
+  const bool has_valid_mark = is_mark_valid(file_system, path, record, mount_instance) ||
+                              is_mark_valid(file_system, previous_path, record, mount_instance);
   DirectoryOrigin origin;
   origin.mark_ = map_mark(file_system, get_mark_name(path, record));
   if (origin.mark_) raise_mark(*origin.mark_, mark);
@@ -350,7 +357,10 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
       record.boot_id = previous_boot_id;
     }
   }
-  if (origin.mark_) get_mark_word(*origin.mark_, kBootIdWord).store(record.boot_id);
+  if (origin.mark_) {
+    get_mark_word(*origin.mark_, kBootIdWord).store(record.boot_id);
+    get_mark_word(*origin.mark_, kMountInstanceWord).store(mount_instance);
+  }
   if (record.anchor_inode_checksum != 0) {
     CIDREL_RETURN_IF_ERROR(remove_stop_marker(file_system, directory));
     origin.file_system_ = &file_system;

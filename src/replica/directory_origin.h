@@ -17,8 +17,8 @@ namespace cidrel {
 //   alters the change time as a copy into the existing files does, so that time is ignored if the
 //   mark or a stop marker shows that the log is the newest.
 // - Shared memory has the high-water mark, the newest durable sequence of the write-ahead log. It
-//   exposes a rollback in place too, but ends with a reboot. It never decreases: a directory that
-//   was rolled back begins a new generation of sequences.
+//   exposes a rollback in place too, but ends with a reboot or an unmount. It never decreases: a
+//   directory that was rolled back begins a new generation of sequences.
 // - Shared memory also names the directory with which this replica last took part at this path.
 class DirectoryOrigin {
  public:

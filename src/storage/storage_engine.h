@@ -64,6 +64,10 @@ class StorageEngine final : public Application, private CommitObserver {
   std::optional<Bytes> propose_control_payload() override;
   LogIndex get_position_conflict_index() const override;
   StateDigest get_newest_digest() const override { return newest_digest_; }
+  StateDigest compute_committed_digest() const override {
+    const StateSummary& summary = executor_.get_committed();
+    return {summary.point.index, summary.compute_state_hash()};
+  }
   void request_state_transfer(LogIndex minimum_index,
                               const std::vector<ReplicaIndex>& sources) override;
   uint64_t get_transferred_bytes() const override { return exchange_.get_transferred_bytes(); }

@@ -69,6 +69,8 @@ class Application {
 
   // Digests are taken at indexes that depend on the log alone. Returns the newest one, or index 0.
   virtual StateDigest get_newest_digest() const = 0;
+  // The digest at the committed index, or index 0.
+  virtual StateDigest compute_committed_digest() const { return {}; }
 
   // Asks for a peer's checkpoint at or after `minimum_index`, from the first of `sources` that has
   // one. The call is repeated, with a growing `minimum_index`, for as long as the need lasts.

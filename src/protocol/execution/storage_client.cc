@@ -46,6 +46,7 @@ void StorageClient::handle_event(const StorageEvent& event) {
   } else if (const auto* progress = std::get_if<StorageProgress>(&event.content)) {
     progress_ = *progress;
     reported_final_index_ = progress->final_index;
+    digest_history_.add_digest(progress->digest);
   } else {
     const CheckpointPoint known = summary_.checkpoint;
     summary_ = *std::get<std::shared_ptr<const StorageSummary>>(event.content);
@@ -169,6 +170,7 @@ void StorageClient::restart_at(const CheckpointPoint& checkpoint) {
   pending_rollbacks_.clear();
   results_.clear();
   digests_.clear();
+  digest_history_ = {};
   submitted_index_ = executed_index_ = collected_index_ = commit_point_ = checkpoint.point.index;
   progress_.final_index = checkpoint.point.index;
   progress_.wait_progress.reset();

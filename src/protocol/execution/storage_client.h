@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/log_point.h"
 #include "base/result.h"
+#include "protocol/execution/digest_history.h"
 
 namespace cidrel {
 
@@ -25,6 +26,7 @@ struct StorageProgress {
   uint64_t transferred_bytes = 0;  // See Application::get_transferred_bytes().
   uint32_t id_loss_count = 0;
   LogIndex position_conflict_index;  // See Application::get_position_conflict_index().
+  StateDigest digest;                // See Application::compute_committed_digest().
   bool operator==(const StorageProgress&) const = default;
 };
 
@@ -74,6 +76,7 @@ class StorageClient {
   const StorageSummary& get_summary() const { return summary_; }
   // The newest last.
   const std::deque<StateDigest>& get_recent_digests() const { return digests_; }
+  const DigestHistory& get_digest_history() const { return digest_history_; }
 
   bool accepts_payload(ByteView payload) const;
   bool has_capacity() const {
@@ -133,6 +136,7 @@ class StorageClient {
   LogIndex reported_final_index_;  // restart_at() sets `progress_.final_index` in advance.
   StorageSummary summary_;
   std::deque<StateDigest> digests_;
+  DigestHistory digest_history_;
   Status status_;
   std::optional<LogIndex> confirmed_index_;  // By confirm_log_execution(), since the last summary.
   // The arguments of the last require_id_loss_count().

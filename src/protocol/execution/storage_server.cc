@@ -242,7 +242,10 @@ class StorageServer::Implementation {
   bool commit_slice(uint64_t executed_count) {
     const uint64_t limit =
         2 * executed_count + (is_urgent_ ? kMaxUrgentCommitSliceEntries : kMaxCommitSliceEntries);
-    const LogIndex target = std::min({commit_.index, executed_index_, final_index_ + limit});
+    const LogIndex periodic_index =
+        final_index_ + (DigestHistory::kPeriod - final_index_.value % DigestHistory::kPeriod);
+    const LogIndex target =
+        std::min({commit_.index, executed_index_, final_index_ + limit, periodic_index});
     if (target <= final_index_) return false;
     application_.commit(target, commit_.view);
     final_index_ = target;
@@ -260,7 +263,10 @@ class StorageServer::Implementation {
         executed_bytes_,
         application_.get_transferred_bytes(),
         application_.get_id_loss_count(),
-        application_.get_position_conflict_index()};
+        application_.get_position_conflict_index(),
+        sent_progress_ && sent_progress_->final_index == final_index_
+            ? sent_progress_->digest
+            : application_.compute_committed_digest()};
     const bool has_changed_condition =
         !sent_progress_ || sent_progress_->has_space != progress.has_space ||
         sent_progress_->is_discard_prepared != progress.is_discard_prepared ||

@@ -12,6 +12,26 @@ namespace {
 // A hole this long cannot be replaced by later records, so it need not be represented exactly.
 constexpr size_t kMaxHoleEntries = size_t{1} << 22;
 
+// A sync marker has a commit point without its view, and the index record that has it, with
+// `stored_view`, follows later. A lower result would let a deposed leader's followers take these
+// entries for their view's. A higher one would claim that a view has started.
+View derive_commit_view(const Metadata& metadata, View stored_view, const RestoredLog& log) {
+  const auto is_same_generation = [](View left, View right) {
+    return get_epoch(left) == get_epoch(right) && get_generation(left) == get_generation(right);
+  };
+  View view = stored_view;
+  if (log.commit_point > log.base.index) {
+    const View entry_view = log.synced[log.commit_point - log.base.index - 1].key.view;
+    if (entry_view <= metadata.view) view = std::max(view, entry_view);
+  }
+  // Damage may have left the entries of an abandoned log beside the metadata of its successor.
+  const bool is_in_normal_view =
+      metadata.is_complete() ||
+      (log.commit_point != LogIndex{} && metadata.last_normal_view <= metadata.view &&
+       is_same_generation(view, metadata.last_normal_view));
+  return is_in_normal_view ? std::max(view, metadata.last_normal_view) : view;
+}
+
 }  // namespace
 
 void format_replica_log(WriteAheadLog& wal) {
@@ -265,8 +285,7 @@ Result<RestoredReplica> WalReplay::finish() {
     metadata_.peer_marks = {};
   }
   metadata_.view = std::max(metadata_.view, stored_.view);
-  const View commit_view =
-      std::max(stored_.view, metadata_.is_complete() ? metadata_.last_normal_view : View{});
+  const View commit_view = derive_commit_view(metadata_, stored_.view, log);
   batches_.clear();
   staged_.clear();
   accepted_.clear();

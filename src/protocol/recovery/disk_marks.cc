@@ -156,7 +156,8 @@ bool DiskMarks::is_leader_missing_commits() {
   // The echo proves that the heartbeat was sent after the observation.
   if (!leader.has_answered || !heartbeat.echo || heartbeat.echo->sent <= observation_.time ||
       !heartbeat.is_leading || heartbeat.view != view ||
-      get_epoch(context_.get_commit_view()) != get_epoch(view)) {
+      // A leader that cannot serve may have been deposed, and then rightly lacks later commits.
+      heartbeat.suspects_leader || get_epoch(context_.get_commit_view()) != get_epoch(view)) {
     return false;
   }
   const CommitObservation previous =

@@ -25,7 +25,7 @@ void DivergenceDetector::record_own_progress() {
     epoch_ = epoch;
     own_points_.clear();
     comparisons_ = {};
-    confirmed_index_ = {};
+    confirmed_index_ = confirmed_hash_index_ = {};
   }
   // Position 0 means unknown, in a heartbeat too.
   if (point.position == Position()) return;
@@ -44,26 +44,49 @@ void DivergenceDetector::compare_heartbeat(ReplicaIndex peer, const Heartbeat& h
   // Replicas in different views may be on the two sides of an accepted loss.
   if (heartbeat.state != ReplicaState::kNormal || context_.state != ReplicaState::kNormal ||
       heartbeat.view != context_.get_view()) {
-    differing_digest_peers_ &= ~get_mask(peer);
     return;
   }
-  compare_digest(peer, heartbeat.digest);
-
   record_own_progress();
+  std::optional<StateDigest>& pending = comparison.pending_digest;
+  if (pending && compare_digest(*pending, comparison)) pending.reset();
+  if (!compare_digest(heartbeat.digest, comparison) && !pending) pending = heartbeat.digest;
+
   const ExecutionPoint point{heartbeat.execution.final_index, heartbeat.commit_position};
   if (point.position == Position() || compare_point(point, comparison)) return;
   comparison.newest_pending_point = point;
   if (!comparison.oldest_pending_point) comparison.oldest_pending_point = point;
 }
 
-void DivergenceDetector::compare_digest(ReplicaIndex peer, const StateDigest& digest) {
-  const auto& digests = context_.execution.get_recent_digests();
-  const auto own = std::ranges::find(digests, digest.index, &StateDigest::index);
-  if (digest.index.value == 0 || own == digests.end()) return;
-  differing_digest_peers_ &= ~get_mask(peer);
-  if (own->hash == digest.hash) return;
-  differing_digest_peers_ |= get_mask(peer);
-  differing_digest_index_ = digest.index;
+// Idle replicas share their newest digest, and busy ones the periodic ones. Release 0.4.0 knows
+// only those of checkpoint boundaries.
+StateDigest DivergenceDetector::choose_heartbeat_digest(uint64_t sequence) const {
+  const DigestHistory& history = context_.execution.get_digest_history();
+  if (sequence % 2 == 1) return history.get_newest_digest();
+  return sequence % 8 == 0 ? context_.execution.get_summary().digest
+                           : history.get_newest_periodic_digest();
+}
+
+bool DivergenceDetector::Agreement::record_outcome(LogIndex index, bool is_equal) {
+  if (!is_equal && !differing_index) differing_index = index;
+  if (!is_equal || index < differing_index.value_or(LogIndex())) return false;
+  differing_index.reset();
+  matched_index = std::max(matched_index, index);
+  return true;
+}
+
+bool DivergenceDetector::compare_digest(const StateDigest& digest, PeerComparison& comparison) {
+  if (digest.index > context_.execution.get_final_index()) return false;
+  std::optional<Hash128> hash = context_.execution.get_digest_history().find_hash(digest.index);
+  const auto& boundaries = context_.execution.get_recent_digests();
+  if (const auto own = std::ranges::find(boundaries, digest.index, &StateDigest::index);
+      own != boundaries.end() && digest.index != LogIndex()) {
+    hash = own->hash;
+  }
+  if (hash && comparison.state_hash.record_outcome(digest.index, *hash == digest.hash)) {
+    confirmed_hash_index_ =
+        std::max(confirmed_hash_index_, find_majority_match(&PeerComparison::state_hash));
+  }
+  return true;
 }
 
 bool DivergenceDetector::compare_point(const ExecutionPoint& point, PeerComparison& comparison) {
@@ -74,47 +97,58 @@ bool DivergenceDetector::compare_point(const ExecutionPoint& point, PeerComparis
   const Position min_position = next->index == point.index    ? max_position
                                 : next == own_points_.begin() ? Position()
                                                               : std::prev(next)->position;
-  if (point.position < min_position || point.position > max_position) {
-    if (!comparison.differing_index) comparison.differing_index = point.index;
-  } else if (min_position == max_position &&
-             point.index >= comparison.differing_index.value_or(LogIndex())) {
-    comparison.differing_index.reset();
-    comparison.matched_index = std::max(comparison.matched_index, point.index);
-    update_confirmed_index();
+  const bool is_possible = point.position >= min_position && point.position <= max_position;
+  if ((!is_possible || min_position == max_position) &&
+      comparison.position.record_outcome(point.index, is_possible)) {
+    confirmed_index_ = std::max(confirmed_index_, find_majority_match(&PeerComparison::position));
   }
   return true;
 }
 
-void DivergenceDetector::update_confirmed_index() {
+LogIndex DivergenceDetector::find_majority_match(Agreement PeerComparison::* field) const {
   PerReplica<LogIndex> indexes{};
-  std::ranges::transform(comparisons_, indexes.begin(), &PeerComparison::matched_index);
-  indexes[context_.self] = own_points_.back().index;
+  std::ranges::transform(comparisons_, indexes.begin(), [&](const PeerComparison& comparison) {
+    return (comparison.*field).matched_index;
+  });
+  indexes[context_.self] = context_.execution.get_final_index();
   std::ranges::sort(indexes, std::greater<>());
-  confirmed_index_ = std::max(confirmed_index_, indexes[context_.quorums.get_majority() - 1]);
+  return indexes[context_.quorums.get_majority() - 1];
+}
+
+std::optional<LogIndex> DivergenceDetector::find_majority_difference(
+    Agreement PeerComparison::* field) const {
+  uint32_t differing_count = 0;
+  LogIndex last_index;
+  for (const PeerComparison& comparison : comparisons_) {
+    const std::optional<LogIndex>& index = (comparison.*field).differing_index;
+    differing_count += index.has_value();
+    last_index = std::max(last_index, index.value_or(LogIndex()));
+  }
+  if (differing_count < context_.quorums.get_majority()) return std::nullopt;
+  return last_index;
 }
 
 std::optional<std::string> DivergenceDetector::find_divergence() const {
-  if (count_replicas(differing_digest_peers_) >= context_.quorums.get_majority()) {
-    return fmt::format("the state hash at index {} differs from a majority's",
-                       differing_digest_index_);
-  }
-  ReplicaMask differing_peers = 0;
-  LogIndex last_index;
-  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex peer) {
-    if (const std::optional<LogIndex> index = comparisons_[peer].differing_index) {
-      differing_peers |= get_mask(peer);
-      last_index = std::max(last_index, *index);
-    }
-  });
-  if (count_replicas(differing_peers) < context_.quorums.get_majority()) return std::nullopt;
-  return fmt::format("the position at index {} differs from a majority's", last_index);
+  if (const auto index = find_majority_difference(&PeerComparison::position))
+    return fmt::format("the position at index {} differs from a majority's", *index);
+  if (const auto index = find_majority_difference(&PeerComparison::state_hash))
+    return fmt::format("the state hash at index {} differs from a majority's", *index);
+  return std::nullopt;
 }
 
 std::optional<LogIndex> DivergenceDetector::find_disputed_index() const {
+  if (context_.quorums.get_majority() == 1) return std::nullopt;
   LogIndex index = context_.execution.get_position_conflict_index();
-  for (const PeerComparison& comparison : comparisons_)
-    index = std::max(index, comparison.differing_index.value_or(LogIndex()));
-  if (index <= confirmed_index_ || context_.quorums.get_majority() == 1) return std::nullopt;
+  for (ReplicaIndex peer = 0; peer < comparisons_.size(); ++peer) {
+    const PeerComparison& comparison = comparisons_[peer];
+    index = std::max(index, comparison.position.differing_index.value_or(LogIndex()));
+    // A peer of release 0.4.0 may never confirm the hash, so stopping the other ends the dispute.
+    if (comparison.state_hash.differing_index > confirmed_hash_index_ &&
+        context_.peers[peer].is_alive(context_.now.monotonic)) [[unlikely]] {
+      return comparison.state_hash.differing_index;
+    }
+  }
+  if (index <= confirmed_index_) return std::nullopt;
   return index;
 }
 

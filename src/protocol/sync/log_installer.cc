@@ -59,6 +59,8 @@ LogInstaller::Progress LogInstaller::poll() {
       log.commit_first_staged();
     }
     log.write_sync_marker();
+    // Only an index record tells a restart in which view these entries were committed.
+    log.index_committed_entries(context_.get_commit_view());
     if (fetcher_.get_next_index() > target_index_) return Progress::kStaged;
   }
   fetcher_.poll();

@@ -183,7 +183,9 @@ void ProxyTable::flush() {
 void ProxyTable::send_reply(Session& session) {
   Reply& reply = session.reply;
   reply.durable_sync_point = durable_sync_point_;
-  reply.commit_point = std::max(context_.log.get_commit_point(), known_commit_point_);
+  // The proxy applies it to this view's results. A follower's own commit point may come from a page
+  // or a checkpoint of a later view, so it reports only what it has learned within this one.
+  reply.commit_point = leader_start_ ? context_.log.get_commit_point() : known_commit_point_;
   reply.commit_position = context_.execution.get_commit_position();
   reply.disk_mark = {context_.metadata.get_incarnation(), context_.wal.get_flushed_sequence()};
   reply.is_far_behind = is_far_behind_;

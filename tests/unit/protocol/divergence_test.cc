@@ -30,6 +30,19 @@ class DivergenceTest : public testing::Test, private MessageSender {
                                        .execution = {.final_index = index}});
   }
 
+  void report_state_hash(LogIndex index, uint64_t hash) {
+    queues_.events.get_staged().push_back(
+        {.content = StorageProgress{.final_index = index, .digest = {index, {.low = hash}}}});
+    queues_.events.flush();
+    ASSERT_TRUE(execution_.receive_events());
+  }
+
+  void receive_state_hash(ReplicaIndex peer, LogIndex index, uint64_t hash) {
+    inputs_.peers[peer].last_receive_time = inputs_.now.monotonic;
+    detector_.compare_heartbeat(peer,
+                                {.state = ReplicaState::kNormal, .digest = {index, {.low = hash}}});
+  }
+
   static constexpr LogIndex kDisputedIndex{10};
 
   ReplicaInputs inputs_{{MonotonicTime(1000s), LocalTime(1000s)}, PeerTable(0b110)};
@@ -47,9 +60,13 @@ class DivergenceTest : public testing::Test, private MessageSender {
                           execution_};
   DivergenceDetector detector_{context_};
   size_t sent_message_count_ = 0;
+  Bytes last_message_;
 
  private:
-  void send(PeerId /*destination*/, ByteView /*message*/) override { ++sent_message_count_; }
+  void send(PeerId /*destination*/, ByteView message) override {
+    ++sent_message_count_;
+    last_message_ = message;
+  }
   void multicast(ReplicaMask /*destinations*/, ByteView /*message*/) override {}
 };
 
@@ -60,6 +77,56 @@ TEST_F(DivergenceTest, OnlyAnExactMatchEndsADispute) {
   EXPECT_EQ(detector_.find_disputed_index(), kDisputedIndex);
   receive_heartbeat(1, {20}, {200});
   EXPECT_EQ(detector_.find_disputed_index(), std::nullopt);
+}
+
+TEST_F(DivergenceTest, StateHashBetweenCheckpointsIsDisputedAndThenStopsTheReplica) {
+  report_state_hash({3}, 1);
+  EXPECT_EQ(detector_.choose_heartbeat_digest(1).index, LogIndex{3});
+  receive_state_hash(1, {3}, 2);
+  EXPECT_EQ(detector_.find_disputed_index(), LogIndex{3});
+  EXPECT_EQ(detector_.find_divergence(), std::nullopt);
+  receive_state_hash(2, {3}, 2);
+  EXPECT_EQ(detector_.find_divergence(), "the state hash at index 3 differs from a majority's");
+}
+
+TEST_F(DivergenceTest, OnlyAMatchAfterTheDifferingStateHashEndsTheDispute) {
+  report_state_hash({2}, 1);
+  report_state_hash({3}, 2);
+  receive_state_hash(1, {3}, 9);
+  receive_state_hash(1, {2}, 1);
+  receive_state_hash(2, {2}, 1);
+  EXPECT_EQ(detector_.find_disputed_index(), LogIndex{3});
+  receive_state_hash(2, {3}, 2);
+  EXPECT_EQ(detector_.find_disputed_index(), std::nullopt);
+}
+
+TEST_F(DivergenceTest, PeriodicStateHashIsComparedWithAPeerThatIsFarAheadOrBehind) {
+  constexpr LogIndex kPeriodicIndex{DigestHistory::kPeriod};
+  receive_state_hash(1, kPeriodicIndex, 2);
+  for (LogIndex index{1}; index.value <= 50'000; ++index) report_state_hash(index, 1);
+  receive_state_hash(1, {60'000}, 2);
+  receive_state_hash(2, kPeriodicIndex, 2);
+  EXPECT_NE(detector_.find_divergence(), std::nullopt);
+  EXPECT_EQ(detector_.choose_heartbeat_digest(2).index.value % DigestHistory::kPeriod, 0U);
+}
+
+// The proxy would take it for the commit of a deposed leader's result at that index.
+TEST_F(DivergenceTest, FollowerReportsNoCommitPointThatOnlyAPageHasRaised) {
+  const OrderKey key{.batch_id = {1, 1}};
+  LogPage page;
+  page.append_entry(key, "payload");
+  context_.log.append_page(std::move(page));
+  ASSERT_EQ(context_.log.get_commit_point(), LogIndex{1});
+  ProxyTable proxies(context_);
+  const auto fetch_commit_point = [&] {
+    proxies.record_message({.incarnation = 1}, kFirstProxyPeer);
+    proxies.queue_reply(1);
+    proxies.flush();
+    return std::get<Reply>(decode_message(last_message_).value_or(Message())).commit_point;
+  };
+  EXPECT_EQ(fetch_commit_point(), LogIndex{});
+  proxies.set_known_commit_point({1});
+  EXPECT_EQ(fetch_commit_point(), LogIndex{1});
 }
 
 TEST_F(DivergenceTest, WithheldResultsReachNoResponder) {

@@ -101,6 +101,24 @@ TEST_F(ReplicaLogTest, ReplayThroughVoteBarrierStartsWithTheVotedLog) {
   EXPECT_GT(log_.get_last_index().value, 100);
 }
 
+TEST_F(ReplicaLogTest, ReplayOfAnIncompleteDiskKeepsTheViewOfUnindexedCommits) {
+  WalRecordWriter(wal_).append(
+      Metadata{.view = {7}, .last_normal_view = {5}, .disk_state = DiskState::kIncomplete});
+  log_.append_synced(make_key(10, {2}), get_batch(10));
+  log_.advance_commit_point({1});
+  log_.write_sync_marker();
+  EXPECT_EQ(wal_.replay_through(wal_.get_last_sequence()).commit_view, View{5});
+}
+
+TEST_F(ReplicaLogTest, ReplayDuringAViewChangeKeepsTheViewOfTheLastCommittedEntry) {
+  WalRecordWriter(wal_).append(
+      Metadata{.view = {7}, .last_normal_view = {2}, .disk_state = DiskState::kConfirmed});
+  log_.stage(make_key(10, {6}), get_batch(10));
+  log_.commit_first_staged();
+  log_.write_sync_marker();
+  EXPECT_EQ(wal_.replay_through(wal_.get_last_sequence()).commit_view, View{6});
+}
+
 TEST_F(ReplicaLogTest, InstallIsAtomic) {
   for (const uint64_t number : {10, 20}) sync_batch(number);
   log_.write_sync_marker();
