@@ -59,8 +59,9 @@ LogInstaller::Progress LogInstaller::poll() {
       log.commit_first_staged();
     }
     log.write_sync_marker();
-    // Only an index record tells a restart in which view these entries were committed.
-    log.index_committed_entries(context_.get_commit_view());
+    // Unless a key has it, only an index record tells a restart which view has committed these.
+    if (log.get_point(log.get_commit_point()).key.view < context_.get_commit_view())
+      log.index_committed_entries(context_.get_commit_view());
     if (fetcher_.get_next_index() > target_index_) return Progress::kStaged;
   }
   fetcher_.poll();
