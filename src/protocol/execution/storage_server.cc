@@ -242,31 +242,35 @@ class StorageServer::Implementation {
   bool commit_slice(uint64_t executed_count) {
     const uint64_t limit =
         2 * executed_count + (is_urgent_ ? kMaxUrgentCommitSliceEntries : kMaxCommitSliceEntries);
-    const LogIndex periodic_index =
-        final_index_ + (DigestHistory::kPeriod - final_index_.value % DigestHistory::kPeriod);
-    const LogIndex target =
-        std::min({commit_.index, executed_index_, final_index_ + limit, periodic_index});
+    const LogIndex target = std::min({commit_.index, executed_index_, final_index_ + limit});
     if (target <= final_index_) return false;
-    application_.commit(target, commit_.view);
-    final_index_ = target;
+    while (final_index_ < target) {
+      constexpr uint64_t kPeriod = DigestHistory::kPeriod;
+      final_index_ = std::min(target, final_index_ + (kPeriod - final_index_.value % kPeriod));
+      application_.commit(final_index_, commit_.view);
+      if (final_index_ < target) stage_event(make_progress());
+    }
     return true;
+  }
+
+  StorageProgress make_progress() {
+    return {final_index_,
+            application_.get_commit_position(),
+            application_.has_space(),
+            is_blocked_ ? std::optional(application_.get_wait_progress()) : std::nullopt,
+            is_preparing_discard_ && application_.prepare_discard(),
+            executed_bytes_,
+            application_.get_transferred_bytes(),
+            application_.get_id_loss_count(),
+            application_.get_position_conflict_index(),
+            sent_progress_ && sent_progress_->final_index == final_index_
+                ? sent_progress_->digest
+                : application_.compute_committed_digest()};
   }
 
   // Returns whether more than the committed prefix has changed.
   bool stage_changes() {
-    const StorageProgress progress{
-        final_index_,
-        application_.get_commit_position(),
-        application_.has_space(),
-        is_blocked_ ? std::optional(application_.get_wait_progress()) : std::nullopt,
-        is_preparing_discard_ && application_.prepare_discard(),
-        executed_bytes_,
-        application_.get_transferred_bytes(),
-        application_.get_id_loss_count(),
-        application_.get_position_conflict_index(),
-        sent_progress_ && sent_progress_->final_index == final_index_
-            ? sent_progress_->digest
-            : application_.compute_committed_digest()};
+    const StorageProgress progress = make_progress();
     const bool has_changed_condition =
         !sent_progress_ || sent_progress_->has_space != progress.has_space ||
         sent_progress_->is_discard_prepared != progress.is_discard_prepared ||
