@@ -304,10 +304,18 @@ void Leader::tick() {
   propose_control_batch();
 }
 
+bool Leader::has_executed_control_batches() const {
+  const LogIndex index = executor_.get_executed_index();
+  return index >= std::max(view_start_index_, context_.log.get_base_index()) &&
+         (!last_control_key_ || context_.log.get_point(index).key >= *last_control_key_);
+}
+
+// A backlog of clients' batches must not postpone it. At most one control batch is unexecuted, so
+// it may exceed max_uncommitted_bytes.
 void Leader::propose_control_batch() {
   const MonotonicTime now = context_.now.monotonic;
   if (now < next_control_time_ || context_.metadata.get_lineage().is_renewal_pending() ||
-      executor_.get_executed_index() < context_.log.get_sync_point() || !has_capacity()) {
+      !has_executed_control_batches() || !context_.wal.has_capacity()) {
     return;
   }
   const ReplicaMask supporters = context_.peers.select([&](const Peer& peer) {
@@ -319,7 +327,8 @@ void Leader::propose_control_batch() {
     // The leader acts as a proxy with an incarnation of its own for each view.
     const BatchId id{compute_checksum(encode_values(context_.boot_nonce, context_.get_view())),
                      ++control_batch_count_};
-    context_.log.accept(restamp(id, 0ns), context_.pool->intern(id, *payload));
+    last_control_key_ = restamp(id, 0ns);
+    context_.log.accept(*last_control_key_, context_.pool->intern(id, *payload));
     request_prompt_syncs();
   }
 }

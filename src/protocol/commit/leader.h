@@ -50,6 +50,8 @@ class Leader {
   void advance_commit_point();
   void acknowledge_sync_point();
   void inform_responders();
+  // Whether the executed state reflects every control batch of the log, and the early buffer.
+  bool has_executed_control_batches() const;
   void propose_control_batch();
   void check_follower_lag();
   bool is_fast_quorum(ReplicaMask replicas) const;
@@ -75,6 +77,7 @@ class Leader {
   Duration announcement_delay_{};
   MonotonicTime next_control_time_;
   uint64_t control_batch_count_ = 0;
+  std::optional<OrderKey> last_control_key_;
 };
 
 }  // namespace cidrel
