@@ -17,7 +17,8 @@ Status print_password_hash() {
   } else if (const char* line = ::getpass("Password: ")) {
     password = line;
   }
-  CIDREL_ASSIGN_OR_RETURN(const std::string hash, hash_password(remove_line_ending(password)));
+  CIDREL_ASSIGN_OR_RETURN(const std::string hash,
+                          hash_password(remove_line_ending(remove_byte_order_mark(password))));
   fmt::print("{}\n", hash);
   return {};
 }

@@ -23,10 +23,23 @@ struct NodeRegistry {
   std::set<std::string> addresses;
 };
 
+// `line_number` starts at 1.
+std::string_view get_source_line(std::string_view text, size_t line_number) {
+  for (; line_number > 1 && !text.empty(); --line_number)
+    text.remove_prefix(std::min(text.find('\n'), text.size() - 1) + 1);
+  return text.substr(0, text.find('\n'));
+}
+
 Result<toml::table> parse_toml(std::string_view text, const std::string& path) {
   try {
     return toml::parse(text, path);
   } catch (const toml::parse_error& error) {
+    // The description quotes the text at which the parser has stopped.
+    if (get_source_line(text, error.source().begin.line).find("password") != std::string::npos) {
+      return make_source_error(error.source(),
+                               "invalid TOML in a line that may hold a password; expected "
+                               "password_hash = \"OUTPUT OF cidrel hash-password\", once per user");
+    }
     return make_source_error(error.source(), error.description());
   }
 }

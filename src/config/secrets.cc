@@ -21,13 +21,10 @@ std::string encode_hexadecimal(ByteView bytes) {
   return text;
 }
 
-Result<std::vector<Bytes>> parse_keys(const std::string& path, std::string text, size_t key_size,
-                                      size_t max_count) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
-
+Result<std::vector<Bytes>> parse_keys(const std::string& path, std::string_view text,
+                                      size_t key_size, size_t max_count) {
   std::vector<Bytes> keys;
-  std::istringstream lines(text);
+  std::istringstream lines{std::string(remove_byte_order_mark(text))};
   std::string line;
   for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
     Bytes key(key_size, '\0');
@@ -50,9 +47,9 @@ Result<std::vector<Bytes>> parse_keys(const std::string& path, std::string text,
 }
 
 Result<std::vector<Bytes>> load_keys(const std::string& path, size_t key_size, size_t max_count) {
-  CIDREL_ASSIGN_OR_RETURN(std::string text, read_text_file(path));
+  CIDREL_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   CIDREL_RETURN_IF_ERROR(check_secret_mode(path));
-  return parse_keys(path, std::move(text), key_size, max_count);
+  return parse_keys(path, text, key_size, max_count);
 }
 
 Status save_keys(const std::string& path, const std::vector<Bytes>& keys) {

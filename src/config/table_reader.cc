@@ -104,7 +104,12 @@ const toml::node* TableReader::find_value(std::string_view key) {
 
 void TableReader::reject_value(std::string_view key, std::string_view expectation) {
   std::ostringstream actual;
-  actual << table_.at_path(key);
+  // A value of the wrong type may be the password itself.
+  if (key == "password_hash") {
+    actual << "a value of the type " << table_.at_path(key).type();
+  } else {
+    actual << table_.at_path(key);
+  }
   reject_key(key,
              fmt::format("expected {}, got {}", expectation, redact_url_credentials(actual.str())));
 }

@@ -50,6 +50,12 @@ std::string_view remove_line_ending(std::string_view text) {
   return text;
 }
 
+std::string_view remove_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  return text;
+}
+
 Status write_text_file(const std::string& path, std::string_view text, mode_t mode) {
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   std::error_code error;

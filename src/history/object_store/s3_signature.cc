@@ -14,6 +14,8 @@
 #include <sstream>
 #include <vector>
 
+#include "os/text_file.h"
+
 namespace cidrel {
 namespace {
 
@@ -79,7 +81,7 @@ std::string encode_query(const std::map<std::string, std::string>& query) {
 
 Result<S3Credentials> parse_s3_credentials(std::string_view text) {
   std::map<std::string, std::string> values;
-  std::istringstream lines{std::string(text)};
+  std::istringstream lines{std::string(remove_byte_order_mark(text))};
   std::string line;
   for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
     const size_t separator_index = line.find('=');

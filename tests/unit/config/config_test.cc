@@ -146,5 +146,15 @@ TEST(AddressTest, ParsesHostNamesAndBothAddressFamilies) {
   }
 }
 
+TEST(ConfigTest, ErrorsQuoteNoPassword) {
+  for (const char* value : {"47114711", "4711.4711", "[\"4711\"]",
+                            "47114711471147114711471147114711", "t4711", "4711x"}) {
+    const Result<Config> config = parse_config(edit_sample("\"hash\"", value), kPath);
+    ASSERT_FALSE(config) << value;
+    EXPECT_THAT(config.get_error().message, HasSubstr("password_hash"));
+    EXPECT_THAT(config.get_error().message, testing::Not(HasSubstr("4711")));
+  }
+}
+
 }  // namespace
 }  // namespace cidrel
