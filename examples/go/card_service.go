@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -17,6 +18,7 @@ const (
 	daySeconds             = 86400
 	holdSeconds            = 7 * daySeconds
 	maxDailyAuthorizations = "20"
+	maxTime                = 1e11 - 1 // A time in milliseconds exceeds it.
 )
 
 var fieldCounts = map[string]int{
@@ -29,15 +31,68 @@ func isASCIISpace(character rune) bool {
 }
 
 // An amount is at least 1, so a fee of 0 has no operation.
-func appendFeeTransfer(words []string, payer, payee, fee string) []string {
+func appendFeeOperations(words []string, fee string, operations ...string) []string {
 	if strings.Trim(fee, "0") == "" {
 		return words
 	}
-	return append(words, "TRANSFER", payer, payee, fee)
+	return append(words, operations...)
+}
+
+func parseInteger(name, field string, maximum uint64) (uint64, error) {
+	value, err := strconv.ParseUint(field, 10, 64)
+	if err != nil || value > maximum {
+		return 0, fmt.Errorf("%s must be a decimal integer from 0 to %d, but is %q",
+			name, maximum, field)
+	}
+	return value, nil
+}
+
+func readCounterTotal(client *Client, counter string) (uint64, error) {
+	reply, err := redis.Values(client.RunCommand([]string{"LEDGER.GETCOUNTER", counter}))
+	if err != nil {
+		return 0, err
+	}
+	return redis.Uint64(reply[3], nil)
+}
+
+// The limits are the counters of the capture, which are 0 unless it was approved.
+func buildRefund(client *Client, fields []string) ([]string, error) {
+	id, captureID := fields[1], fields[2]
+	customer, merchant, amount, fee := fields[4], fields[5], fields[6], fields[7]
+	limit, err := parseInteger("CAPTURED_AMOUNT", fields[3], math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	paidAmount, err := readCounterTotal(client, "amount:"+captureID)
+	if err != nil {
+		return nil, err
+	}
+	paidFee, err := readCounterTotal(client, "fee:"+captureID)
+	if err != nil {
+		return nil, err
+	}
+	// A refund that preceded its capture had other limits, so it would now get IDCONFLICT.
+	lookup := []string{"REQUEST.GET", id}
+	earlierReply, err := redis.Values(client.RunCommand(lookup))
+	if err != nil && err != redis.ErrNil {
+		return nil, err
+	}
+	if err == nil && string(earlierReply[1].([]byte)) == "limit_exceeded" {
+		return lookup, nil
+	}
+	if paidAmount < limit {
+		limit = paidAmount
+	}
+	words := []string{"LEDGER.TRANSACTION", id,
+		"INCREMENT", "refunds:" + captureID, "0", amount, fmt.Sprint(limit)}
+	words = appendFeeOperations(words, fee,
+		"INCREMENT", "rebates:"+captureID, "0", fee, fmt.Sprint(paidFee),
+		"TRANSFER", "fees", merchant, fee)
+	return append(words, "TRANSFER", merchant, customer, amount), nil
 }
 
 // The event's ID is the request ID, so an event that is delivered twice takes effect once.
-func buildCommand(event string) ([]string, error) {
+func buildCommand(client *Client, event string) ([]string, error) {
 	fields := strings.FieldsFunc(event, isASCIISpace)
 	if len(fields) == 0 || len(fields) != fieldCounts[fields[0]] {
 		return nil, fmt.Errorf("unknown event type or wrong field count: %s", event)
@@ -45,23 +100,22 @@ func buildCommand(event string) ([]string, error) {
 	switch eventType, id := fields[0], fields[1]; eventType {
 	case "authorize":
 		customer, amount := fields[2], fields[3]
-		time, err := strconv.ParseUint(fields[4], 10, 63)
+		time, err := parseInteger("TIME", fields[4], maxTime)
+		// Events may arrive out of order, so each day has its own counter.
+		counter := fmt.Sprintf("%d:%s", time/daySeconds, customer)
 		return []string{"LEDGER.TRANSACTION", id,
-			"INCREMENT", "daily:" + customer, fmt.Sprint(time / daySeconds), "1", maxDailyAuthorizations,
+			"INCREMENT", counter, "0", "1", maxDailyAuthorizations,
 			"HOLD", customer, amount, "EXPIRESAT", fmt.Sprint(time + holdSeconds)}, err
 	case "increment":
 		return []string{"LEDGER.ADJUSTHOLD", id, fields[2], fields[3]}, nil
 	case "capture":
 		holdID, merchant, amount, fee := fields[2], fields[3], fields[4], fields[5]
 		words := []string{"LEDGER.TRANSACTION", id, "CAPTURE", holdID, amount, "TO", merchant, "KEEP"}
-		return appendFeeTransfer(words, merchant, "fees", fee), nil
+		words = appendFeeOperations(words, fee,
+			"TRANSFER", merchant, "fees", fee, "INCREMENT", "fee:"+id, "0", fee, fee)
+		return append(words, "INCREMENT", "amount:"+id, "0", amount, amount), nil
 	case "refund":
-		captureID, capturedAmount := fields[2], fields[3]
-		customer, merchant, amount, fee := fields[4], fields[5], fields[6], fields[7]
-		words := []string{"LEDGER.TRANSACTION", id,
-			"INCREMENT", "refunds:" + captureID, "0", amount, capturedAmount}
-		words = appendFeeTransfer(words, "fees", merchant, fee)
-		return append(words, "TRANSFER", merchant, customer, amount), nil
+		return buildRefund(client, fields)
 	default: // void
 		return []string{"LEDGER.RELEASE", id, fields[2]}, nil
 	}
@@ -80,7 +134,7 @@ func main() {
 		case err != nil:
 			log.Fatal(err)
 		}
-		words, err := buildCommand(event)
+		words, err := buildCommand(client, event)
 		if err != nil {
 			log.Fatal(err)
 		}

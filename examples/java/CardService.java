@@ -1,5 +1,6 @@
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -13,13 +14,30 @@ final class CardService {
   private static final long DAY_SECONDS = 86400;
   private static final long HOLD_SECONDS = 7 * DAY_SECONDS;
   private static final String MAX_DAILY_AUTHORIZATIONS = "20";
+  private static final long MAX_TIME = 99_999_999_999L; // A time in milliseconds exceeds it.
+  private static final CidrelClient CLIENT = new CidrelClient();
+
+  private static List<?> runCommand(List<String> words) throws InterruptedException {
+    return (List<?>) CLIENT.runCommand(
+        words.stream().map(word -> word.getBytes(EVENT_CHARSET)).collect(Collectors.toList()));
+  }
+
+  private static long parseInteger(String name, String field, long maximum) {
+    if (!field.matches("[0-9]+")
+        || new BigInteger(field).compareTo(BigInteger.valueOf(maximum)) > 0) {
+      throw new IllegalArgumentException(
+          name + " must be a decimal integer from 0 to " + maximum + ", but is " + field);
+    }
+    return Long.parseLong(field);
+  }
 
   /** The event's ID is the request ID, so an event that is delivered twice takes effect once. */
-  private static List<String> buildCommand(String event) {
+  private static List<String> buildCommand(String event) throws InterruptedException {
     String[] fields = event.replaceFirst("^\\s+", "").split("\\s+");
     switch (fields[0] + "/" + fields.length) {
       case "authorize/5":
-        return buildAuthorization(fields[1], fields[2], fields[3], Long.parseLong(fields[4]));
+        return buildAuthorization(
+            fields[1], fields[2], fields[3], parseInteger("TIME", fields[4], MAX_TIME));
       case "increment/4":
         return List.of("LEDGER.ADJUSTHOLD", fields[1], fields[2], fields[3]);
       case "capture/6":
@@ -36,9 +54,10 @@ final class CardService {
 
   private static List<String> buildAuthorization(
       String id, String customer, String amount, long time) {
-    String day = Long.toString(time / DAY_SECONDS);
+    // Events may arrive out of order, so each day has its own counter.
+    String counter = time / DAY_SECONDS + ":" + customer;
     return List.of("LEDGER.TRANSACTION", id,
-        "INCREMENT", "daily:" + customer, day, "1", MAX_DAILY_AUTHORIZATIONS,
+        "INCREMENT", counter, "0", "1", MAX_DAILY_AUTHORIZATIONS,
         "HOLD", customer, amount, "EXPIRESAT", Long.toString(time + HOLD_SECONDS));
   }
 
@@ -46,22 +65,40 @@ final class CardService {
       String id, String holdId, String merchant, String amount, String fee) {
     List<String> words = new ArrayList<>(
         List.of("LEDGER.TRANSACTION", id, "CAPTURE", holdId, amount, "TO", merchant, "KEEP"));
-    words.addAll(buildFeeTransfer(merchant, "fees", fee));
+    words.addAll(buildFeeOperations(fee,
+        "TRANSFER", merchant, "fees", fee, "INCREMENT", "fee:" + id, "0", fee, fee));
+    words.addAll(List.of("INCREMENT", "amount:" + id, "0", amount, amount));
     return words;
   }
 
+  private static long readCounterTotal(String counter) throws InterruptedException {
+    return (Long) runCommand(List.of("LEDGER.GETCOUNTER", counter)).get(3);
+  }
+
+  /** The limits are the counters of the capture, which are 0 unless it was approved. */
   private static List<String> buildRefund(String id, String captureId, String capturedAmount,
-      String customer, String merchant, String amount, String fee) {
+      String customer, String merchant, String amount, String fee) throws InterruptedException {
+    long limit = Math.min(parseInteger("CAPTURED_AMOUNT", capturedAmount, Long.MAX_VALUE),
+        readCounterTotal("amount:" + captureId));
+    long paidFee = readCounterTotal("fee:" + captureId);
+    // A refund that preceded its capture had other limits, so it would now get IDCONFLICT.
+    List<String> lookup = List.of("REQUEST.GET", id);
+    List<?> earlierReply = runCommand(lookup);
+    if (earlierReply != null && formatValue(earlierReply.get(1)).equals("limit_exceeded")) {
+      return lookup;
+    }
     List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id,
-        "INCREMENT", "refunds:" + captureId, "0", amount, capturedAmount));
-    words.addAll(buildFeeTransfer("fees", merchant, fee));
+        "INCREMENT", "refunds:" + captureId, "0", amount, Long.toString(limit)));
+    words.addAll(buildFeeOperations(fee,
+        "INCREMENT", "rebates:" + captureId, "0", fee, Long.toString(paidFee),
+        "TRANSFER", "fees", merchant, fee));
     words.addAll(List.of("TRANSFER", merchant, customer, amount));
     return words;
   }
 
   /** An amount is at least 1, so a fee of 0 has no operation. */
-  private static List<String> buildFeeTransfer(String payer, String payee, String fee) {
-    return fee.matches("0+") ? List.of() : List.of("TRANSFER", payer, payee, fee);
+  private static List<String> buildFeeOperations(String fee, String... operations) {
+    return fee.matches("0+") ? List.of() : List.of(operations);
   }
 
   /** Returns null at the end. The last field of an unterminated line may be truncated. */
@@ -84,10 +121,8 @@ final class CardService {
   }
 
   public static void main(String[] arguments) throws InterruptedException, IOException {
-    CidrelClient client = new CidrelClient();
     for (String event = readEvent(System.in); event != null; event = readEvent(System.in)) {
-      List<?> reply = (List<?>) client.runCommand(buildCommand(event).stream()
-          .map(word -> word.getBytes(EVENT_CHARSET)).collect(Collectors.toList()));
+      List<?> reply = runCommand(buildCommand(event));
       System.out.println(
           reply.stream().map(CardService::formatValue).collect(Collectors.joining(" ")));
       if (System.out.checkError()) {

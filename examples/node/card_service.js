@@ -9,34 +9,70 @@ const EVENT_ENCODING = 'latin1';
 const DAY_SECONDS = 86400n;
 const HOLD_SECONDS = 7n * DAY_SECONDS;
 const MAX_DAILY_AUTHORIZATIONS = 20;
+const MAX_TIME = 10n ** 11n - 1n; // A time in milliseconds exceeds it.
+const MAX_AMOUNT = 2n ** 63n - 1n;
+
+const client = new CidrelClient();
+
+function runCommand(...words) {
+  return client.runCommand(...words.map((word) => Buffer.from(String(word), EVENT_ENCODING)));
+}
+
+function parseInteger(name, field, maximum) {
+  if (!/^[0-9]+$/.test(field) || BigInt(field) > maximum) {
+    throw new Error(`${name} must be a decimal integer from 0 to ${maximum}, but is ${field}`);
+  }
+  return BigInt(field);
+}
 
 // An amount is at least 1, so a fee of 0 has no operation.
-function buildFeeTransfer(payer, payee, fee) {
-  return /^0+$/.test(fee) ? [] : ['TRANSFER', payer, payee, fee];
+function buildFeeOperations(fee, operations) {
+  return /^0+$/.test(fee) ? [] : operations;
+}
+
+// Events may arrive out of order, so each day has its own counter.
+function buildAuthorization(id, customer, amount, time) {
+  const seconds = parseInteger('TIME', time, MAX_TIME);
+  return ['LEDGER.TRANSACTION', id,
+    'INCREMENT', `${seconds / DAY_SECONDS}:${customer}`, 0, 1, MAX_DAILY_AUTHORIZATIONS,
+    'HOLD', customer, amount, 'EXPIRESAT', seconds + HOLD_SECONDS];
+}
+
+// The limits are the counters of the capture, which are 0 unless it was approved.
+async function buildRefund(id, captureId, capturedAmount, customer, merchant, amount, fee) {
+  const statedAmount = parseInteger('CAPTURED_AMOUNT', capturedAmount, MAX_AMOUNT);
+  const paidAmount = BigInt((await runCommand('LEDGER.GETCOUNTER', `amount:${captureId}`))[3]);
+  const paidFee = (await runCommand('LEDGER.GETCOUNTER', `fee:${captureId}`))[3];
+  // A refund that preceded its capture had other limits, so it would now get IDCONFLICT.
+  if ((await runCommand('REQUEST.GET', id))?.[1] === 'limit_exceeded') return ['REQUEST.GET', id];
+  const limit = statedAmount < paidAmount ? statedAmount : paidAmount;
+  return ['LEDGER.TRANSACTION', id, 'INCREMENT', `refunds:${captureId}`, 0, amount, limit,
+    ...buildFeeOperations(fee, ['INCREMENT', `rebates:${captureId}`, 0, fee, paidFee,
+      'TRANSFER', 'fees', merchant, fee]),
+    'TRANSFER', merchant, customer, amount];
 }
 
 // The event's ID is the request ID, so an event that is delivered twice takes effect once.
 const COMMAND_BUILDERS = new Map(Object.entries({
-  authorize: (id, customer, amount, time) => ['LEDGER.TRANSACTION', id,
-    'INCREMENT', `daily:${customer}`, BigInt(time) / DAY_SECONDS, 1, MAX_DAILY_AUTHORIZATIONS,
-    'HOLD', customer, amount, 'EXPIRESAT', BigInt(time) + HOLD_SECONDS],
+  authorize: buildAuthorization,
   increment: (id, holdId, newAmount) => ['LEDGER.ADJUSTHOLD', id, holdId, newAmount],
   capture: (id, holdId, merchant, amount, fee) => ['LEDGER.TRANSACTION', id,
-    'CAPTURE', holdId, amount, 'TO', merchant, 'KEEP', ...buildFeeTransfer(merchant, 'fees', fee)],
-  refund: (id, captureId, capturedAmount, customer, merchant, amount, fee) => [
-    'LEDGER.TRANSACTION', id, 'INCREMENT', `refunds:${captureId}`, 0, amount, capturedAmount,
-    ...buildFeeTransfer('fees', merchant, fee), 'TRANSFER', merchant, customer, amount],
+    'CAPTURE', holdId, amount, 'TO', merchant, 'KEEP',
+    ...buildFeeOperations(fee, ['TRANSFER', merchant, 'fees', fee,
+      'INCREMENT', `fee:${id}`, 0, fee, fee]),
+    'INCREMENT', `amount:${id}`, 0, amount, amount],
+  refund: buildRefund,
   void: (id, holdId) => ['LEDGER.RELEASE', id, holdId],
 }));
 
-function buildCommand(event) {
+async function buildCommand(event) {
   // \s would also match the byte 0xA0.
   const [type, ...fields] = event.match(/[^ \t\v\f\r]+/g) ?? [];
   const builder = COMMAND_BUILDERS.get(type);
   if (!builder || builder.length !== fields.length) {
     throw new Error(`unknown event type or wrong field count: ${event}`);
   }
-  return builder(...fields).map((word) => Buffer.from(String(word), EVENT_ENCODING));
+  return builder(...fields);
 }
 
 // Yields the complete lines. The last field of an unterminated one may be truncated.
@@ -58,9 +94,8 @@ function writeLine(line) {
 }
 
 async function main() {
-  const client = new CidrelClient();
   for await (const event of readEvents(process.stdin)) {
-    await writeLine((await client.runCommand(...buildCommand(event))).join(' '));
+    await writeLine((await runCommand(...await buildCommand(event))).join(' '));
   }
   await client.closeConnection();
 }

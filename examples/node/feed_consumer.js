@@ -7,6 +7,7 @@
 // Undo the entries that the new log lacks, here by deleting their lines, and pass the new LOG_ID.
 //
 // A word of a command is a JSON string if it is valid UTF-8, and otherwise {"base64": "..."}.
+// The record of a LEDGER.EXPIRE also has the "flags" of its reply, with a 1 for each released hold.
 // A second consumer of the same file waits until the first has exited.
 
 'use strict';
@@ -66,6 +67,7 @@ async function followLog(client, output, newLogId) {
       const record = {
         log_id: logId, position, status: reply[1].toString(), command: command.map(encodeWord),
       };
+      if (record.command[0] === 'LEDGER.EXPIRE') record.flags = reply[2].toString();
       lines += `${JSON.stringify(record)}\n`;
     }
     await output.appendFile(lines);

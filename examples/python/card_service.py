@@ -7,34 +7,63 @@ from cidrel_client import CidrelClient
 DAY_SECONDS = 86400
 HOLD_SECONDS = 7 * DAY_SECONDS
 MAX_DAILY_AUTHORIZATIONS = 20
+MAX_TIME = 10**11 - 1  # A time in milliseconds exceeds it.
+MAX_AMOUNT = 2**63 - 1
+
+Words = list[str | bytes | int]
 
 
-def build_fee_transfer(payer: bytes, payee: bytes, fee: bytes) -> list[str | bytes]:
+def parse_integer(name: str, field: bytes, maximum: int) -> int:
+    if not field.isdigit() or int(field) > maximum:
+        sys.exit(f"{name} must be a decimal integer from 0 to {maximum}, but is {field!r}")
+    return int(field)
+
+
+def build_fee_operations(fee: bytes, operations: Words) -> Words:
     """An amount is at least 1, so a fee of 0 has no operation."""
-    return ["TRANSFER", payer, payee, fee] if fee.strip(b"0") else []
+    return operations if fee.strip(b"0") else []
 
 
-def build_command(event: bytes) -> list[str | bytes | int]:
+def build_refund(client: CidrelClient, event_id: bytes, capture_id: bytes, captured_amount: bytes,
+                 customer: bytes, merchant: bytes, amount: bytes, fee: bytes) -> Words:
+    """The limits are the counters of the capture, which are 0 unless it was approved."""
+    stated_amount = parse_integer("CAPTURED_AMOUNT", captured_amount, MAX_AMOUNT)
+    paid_amount, paid_fee = (client.run_command("LEDGER.GETCOUNTER", prefix + capture_id)[3]
+                             for prefix in (b"amount:", b"fee:"))
+    # A refund that preceded its capture had other limits, so it would now get IDCONFLICT.
+    earlier_reply = client.run_command("REQUEST.GET", event_id)
+    if earlier_reply and earlier_reply[1] == b"limit_exceeded":
+        return ["REQUEST.GET", event_id]
+    return ["LEDGER.TRANSACTION", event_id,
+            "INCREMENT", b"refunds:" + capture_id, 0, amount, min(stated_amount, paid_amount),
+            *build_fee_operations(fee, ["INCREMENT", b"rebates:" + capture_id, 0, fee, paid_fee,
+                                        "TRANSFER", "fees", merchant, fee]),
+            "TRANSFER", merchant, customer, amount]
+
+
+def build_command(client: CidrelClient, event: bytes) -> Words:
     """The event's ID is the request ID, so an event that is delivered twice takes effect once."""
     text = event.decode(errors="backslashreplace").strip()
     if not event.endswith(b"\n"):  # Its last field may be truncated.
         sys.exit(f"the input ends within an event: {text}")
     match event.split():
         case [b"authorize", event_id, customer, amount, time]:
-            day, expiry_time = int(time) // DAY_SECONDS, int(time) + HOLD_SECONDS
+            seconds = parse_integer("TIME", time, MAX_TIME)
+            # Events may arrive out of order, so each day has its own counter.
+            counter = b"%d:%s" % (seconds // DAY_SECONDS, customer)
             return ["LEDGER.TRANSACTION", event_id,
-                    "INCREMENT", b"daily:" + customer, day, 1, MAX_DAILY_AUTHORIZATIONS,
-                    "HOLD", customer, amount, "EXPIRESAT", expiry_time]
+                    "INCREMENT", counter, 0, 1, MAX_DAILY_AUTHORIZATIONS,
+                    "HOLD", customer, amount, "EXPIRESAT", seconds + HOLD_SECONDS]
         case [b"increment", event_id, hold_id, new_amount]:
             return ["LEDGER.ADJUSTHOLD", event_id, hold_id, new_amount]
         case [b"capture", event_id, hold_id, merchant, amount, fee]:
-            return ["LEDGER.TRANSACTION", event_id, "CAPTURE", hold_id, amount, "TO", merchant,
-                    "KEEP", *build_fee_transfer(merchant, b"fees", fee)]
-        case [b"refund", event_id, capture_id, captured_amount, customer, merchant, amount, fee]:
             return ["LEDGER.TRANSACTION", event_id,
-                    "INCREMENT", b"refunds:" + capture_id, 0, amount, captured_amount,
-                    *build_fee_transfer(b"fees", merchant, fee),
-                    "TRANSFER", merchant, customer, amount]
+                    "CAPTURE", hold_id, amount, "TO", merchant, "KEEP",
+                    *build_fee_operations(fee, ["TRANSFER", merchant, "fees", fee,
+                                                "INCREMENT", b"fee:" + event_id, 0, fee, fee]),
+                    "INCREMENT", b"amount:" + event_id, 0, amount, amount]
+        case [b"refund", *fields] if len(fields) == 7:
+            return build_refund(client, *fields)
         case [b"void", event_id, hold_id]:
             return ["LEDGER.RELEASE", event_id, hold_id]
     sys.exit(f"unknown event type or wrong field count: {text}")
@@ -43,5 +72,5 @@ def build_command(event: bytes) -> list[str | bytes | int]:
 if __name__ == "__main__":
     client = CidrelClient()
     for line in sys.stdin.buffer:
-        position, status, *values = client.run_command(*build_command(line))
+        position, status, *values = client.run_command(*build_command(client, line))
         print(position, status.decode(), *values, flush=True)

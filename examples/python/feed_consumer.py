@@ -9,6 +9,7 @@ A position has a meaning only together with its log_id. When that changes, the c
 the entries that the new log lacks, here by deleting their lines, and pass the new LOG_ID.
 
 A word of a command is a JSON string if it is valid UTF-8, and otherwise {"base64": "..."}.
+The record of a LEDGER.EXPIRE also has the "flags" of its reply, with a 1 for each released hold.
 A second consumer of the same file waits until the first has exited.
 """
 
@@ -60,6 +61,8 @@ def follow_log(client: CidrelClient, output: BinaryIO, new_log_id: str | None = 
         for position, command, reply in entries:
             record = {"log_id": log_id, "position": position, "status": reply[1].decode(),
                       "command": [encode_word(word) for word in command]}
+            if command[0] == b"LEDGER.EXPIRE":
+                record["flags"] = reply[2].decode()
             output.write(json.dumps(record).encode() + b"\n")
         output.flush()
         os.fsync(output.fileno())

@@ -164,7 +164,7 @@ def test_fields_are_binary_strings(service_commands, start_cluster):
     events = b"".join(b"authorize %s %s 5 86401\n" % (name, name) for name in names)
     assert deliver_events(cluster, service_commands[0], events)[0] == 0
     assert [entry[1] for entry in client.execute_command("LOG.READ", 1, 10)] == [
-        [b"LEDGER.TRANSACTION", name, b"INCREMENT", b"daily:" + name, b"1", b"1", b"20",
+        [b"LEDGER.TRANSACTION", name, b"INCREMENT", b"1:" + name, b"0", b"1", b"20",
          b"HOLD", name, b"5", b"EXPIRESAT", b"691201"] for name in names]
 
 
@@ -175,6 +175,53 @@ def test_fee_may_be_zero(service_commands, start_cluster):
               b"void d a\n")
     assert deliver_events(cluster, service_commands[0], events) == (
         0, ["2 ok 0", "3 ok 0", "4 ok 0", "5 ok 80 0"])
+
+
+def deliver_exchanges(cluster, command, exchanges):
+    """Checks each (event, reply without the position) pair, and returns the replies."""
+    events = "".join(event + "\n" for event, _ in exchanges)
+    exit_status, replies = deliver_events(cluster, command, events.encode())
+    assert exit_status == 0
+    assert [reply.split(maxsplit=1)[1] for reply in replies] == [reply for _, reply in exchanges]
+    return replies
+
+
+def test_daily_limit_holds_in_any_order_of_events(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    customer = "c" * 120
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "deposit", customer, 100)
+    first_day = 10**11 // 86400 - 2
+    days = [first_day] * 20 + [first_day + 1, first_day, first_day + 1, 0]
+    deliver_exchanges(cluster, service_commands[0], [
+        (f"authorize a{index} {customer} 1 {86400 * day}",
+         "limit_exceeded 1" if index == 21 else "ok 0") for index, day in enumerate(days)])
+
+
+def test_invalid_number_has_no_effect(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    events = [f"authorize a alice 1 {time}" for time in ("-1", "+1", "0x10", "1_0", 18 * 10**11)]
+    for event in [*events, "refund r c 0x10 alice shop 1 0"]:
+        assert deliver_events(cluster, service_commands[0], event.encode() + b"\n") == (1, [])
+    assert cluster.connect_client().execute_command("LOG.TAIL") == 0
+
+
+def test_refund_returns_only_what_its_capture_paid(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    for account in ("alice", "shop", "fees"):
+        cluster.connect_client().execute_command("LEDGER.CREDIT", account, account, 1000)
+    exchanges = [
+        ("capture declined absent shop 50 2", "hold_not_found 1"),
+        ("refund r1 declined 50 alice shop 50 2", "limit_exceeded 1"),
+        ("authorize hold alice 100 0", "ok 0"),
+        ("refund early paid 50 alice shop 10 0", "limit_exceeded 1"),
+        ("capture paid hold shop 50 2", "ok 0"),
+        ("refund r2 paid 500 alice shop 51 0", "limit_exceeded 1"),
+        ("refund r3 paid 50 alice shop 10 2", "ok 0"),
+        ("refund r4 paid 50 alice shop 10 1", "limit_exceeded 2"),
+        ("refund r5 paid 50 alice shop 40 0", "ok 0"),
+        ("void v hold", "ok 1000 0")]
+    replies = deliver_exchanges(cluster, service_commands[0], exchanges)
+    assert deliver_exchanges(cluster, service_commands[0], exchanges) == replies
 
 
 def test_unwritable_reply_stops_the_service(service_commands, start_cluster):

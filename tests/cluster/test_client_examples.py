@@ -94,3 +94,17 @@ def test_feed_consumer_resumes_without_a_gap_or_a_repeat(start_cluster, get_exam
         {"log_id": log_id, "position": position, "status": "ok",
          "command": ["LOG.APPEND", f"id-{position}", "x"]}
         for position in range(1, 2501)]
+
+
+def test_feed_consumer_records_which_holds_expired(start_cluster, get_example_command, tmp_path):
+    cluster = start_cluster("--replicas", 1)
+    client = cluster.connect_client()
+    for hold_id, tick in ("due", 1), ("open", 9):
+        client.execute_command("LEDGER.TRANSACTION", hold_id, "CREDIT", "alice", 1,
+                               "HOLD", "alice", 1, "EXPIRESAT", tick)
+    client.execute_command("LEDGER.EXPIRE", "expiry", 5, "open", "due")
+    output_path = tmp_path / "feed.jsonl"
+    output_path.touch()
+    with start_example(cluster, *get_example_command("feed_consumer"), output_path):
+        wait_until(lambda: output_path.read_text().count("\n") == 3)
+    assert json.loads(output_path.read_text().splitlines()[2])["flags"] == "01"
