@@ -97,6 +97,7 @@ class LedgerFormatter {
 
   // Skips the pinned values of extensions.
   void add_hold(ByteView pinned_key, const PinnedRecord& pinned) {
+    if (pinned.request.has_extension_pin) return;
     ByteView hold_id;
     const auto hold = ledger::Hold::decode_record(pinned.value, [&](const OrderedKey& due_key) {
       hold_id = find_value(KeySpace::kOrdered, due_key.get_bytes());

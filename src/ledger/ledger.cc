@@ -107,6 +107,10 @@ std::optional<uint64_t> Ledger::compute_code_checksum() const {
   return StateMachine::compute_code_checksum();
 }
 
+bool Ledger::is_extension_write(const CommandSpec& spec) const {
+  return spec.is_write() && spec.opcode >= ledger::kEndOpcode;
+}
+
 void Ledger::prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetcher) const {
   ledger::prefetch_command(command, command.request_id, prefetcher);
 }

@@ -17,7 +17,8 @@ class Ledger : public StateMachine {
 
   // Returns balance - held, or 0 if that is negative. It includes no overdraft.
   static uint64_t get_available_balance(StateReader& state, ByteView account);
-  // Has the effect and the reply of LEDGER.TRANSFER. The accounts differ.
+  // Has the effect and the reply of LEDGER.TRANSFER. If the accounts are the same, it declines
+  // the whole write with the status `same_account`.
   static void apply_transfer(StateWriter& state, ByteView from, ByteView to, uint64_t amount,
                              ReplyWriter& reply);
 
@@ -25,6 +26,7 @@ class Ledger : public StateMachine {
   std::vector<CommandSpec> list_commands() const override;
   std::vector<std::string_view> list_statuses() const override;
   std::optional<uint64_t> compute_code_checksum() const override;
+  bool is_extension_write(const CommandSpec& spec) const override;
   Status validate_command(const ParsedCommand& command) const override;
   void prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetcher) const override;
   void append_linked_keys(ByteView pinned_value, uint8_t key_offset,

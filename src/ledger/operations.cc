@@ -96,7 +96,7 @@ Outcome open_hold(StateWriter& state, ByteView hold_id, ByteView name, uint64_t 
     state.set_ordered(*hold.due_key, hold_id);
   }
   Hold::Buffer buffer;
-  state.pin(hold.encode_record(buffer));
+  state.pin_base(hold.encode_record(buffer));
   return store_account(state, name, account);
 }
 
@@ -226,7 +226,7 @@ void expire_holds(StateWriter& state, uint64_t tick, ByteView hold_ids, ReplyWri
 
 std::optional<Hold> find_hold(StateReader& state, ByteView hold_id, Account& account) {
   std::optional<Hold> hold = Hold::decode_record(
-      state.find_pinned(hold_id).value_or(""),
+      state.find_base_pinned(hold_id).value_or(""),
       [&](const OrderedKey& key) { return state.find_ordered(key) == hold_id; });
   if (!hold) return hold;
   account = load_account(state, hold->get_account_name());
@@ -251,7 +251,7 @@ uint64_t Ledger::get_available_balance(StateReader& state, ByteView account) {
 
 void Ledger::apply_transfer(StateWriter& state, ByteView from, ByteView to, uint64_t amount,
                             ReplyWriter& reply) {
-  CIDREL_ASSERT(from != to, "a state machine transferred {} from an account to itself", amount);
+  if (from == to) throw DeclinedWrite{"same_account"};
   write_outcome(
       ledger::debit_account(state, from, {.bytes = to, .is_present = true}, amount, false), reply);
 }

@@ -117,8 +117,9 @@ class Hold {
   }
 
   ByteView get_account_name() const { return {account_name_.data(), account_name_size_}; }
-  // An extension that overrides apply_write() pins values without kExtensionPinPrefix. So a value
-  // counts as a hold only if it keeps the invariant of its account, which every real hold does.
+  // Before cluster version 3, nothing marks the values of an extension that overrides
+  // apply_write(). So a value counts as a hold only if it keeps the invariant of its account, which
+  // every real hold does.
   bool is_covered_by(const Account& account) const { return amount != 0 && amount <= account.held; }
 
   uint64_t amount;

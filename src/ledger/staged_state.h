@@ -24,6 +24,10 @@ class StagedState final : public StateWriter {
     const StagedMutation* staged = find_mutation(KeySpace::kPinned, request_id);
     return staged != nullptr ? staged->value : state_.find_pinned(request_id);
   }
+  std::optional<ByteView> find_base_pinned(ByteView request_id) override {
+    const StagedMutation* staged = find_mutation(KeySpace::kPinned, request_id);
+    return staged != nullptr ? staged->value : state_.find_base_pinned(request_id);
+  }
   std::optional<ByteView> find_auxiliary(ByteView key) override {
     const StagedMutation* staged = find_mutation(KeySpace::kAuxiliary, key);
     return staged != nullptr ? staged->value : state_.find_auxiliary(key);
@@ -71,7 +75,7 @@ class StagedState final : public StateWriter {
         state_.set_ordered(decode_value<OrderedKey>(key).value(), value);
       }
     }
-    if (own_pinned_value_) state_.pin(*own_pinned_value_);
+    if (own_pinned_value_) state_.pin_base(*own_pinned_value_);
   }
 
  private:

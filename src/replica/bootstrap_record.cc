@@ -49,19 +49,18 @@ Result<BootstrapRecord> BootstrapRecord::open(FileSystem& file_system, const std
                                                       : "a cluster founded with other settings",
                       mismatch);
   }
-  ClusterSettings layouts;
-  for (const ArgumentLayout& layout : list_argument_layouts(state_machine))
-    layouts.push_back({layout.name, layout.types});
-  if (const std::string mismatch =
-          describe_mismatch("this program", layouts, "the directory", stored);
-      !mismatch.empty()) {
+  const std::vector<ArgumentLayout> layouts = list_argument_layouts(state_machine);
+  for (const ClusterSetting& setting : stored) {
+    const auto types = find_layout_conflict({setting.name, setting.value}, layouts);
+    if (!types) continue;
     return make_error(
         "{} was written with other arguments of a command: {}; restore them, and give "
         "the changed command a new opcode and name",
-        directory, mismatch);
+        directory,
+        describe_mismatch("this program", {{setting.name, *types}}, "the directory", {setting}));
   }
   std::erase_if(settings, std::not_fn(&ClusterSetting::is_permanent));
-  settings.insert(settings.end(), layouts.begin(), layouts.end());
+  for (const ArgumentLayout& layout : layouts) settings.push_back({layout.name, layout.types});
   std::erase_if(settings, [&](const ClusterSetting& setting) {
     return std::ranges::count(record.stored_settings_, setting.name, &ClusterSetting::name) > 0;
   });

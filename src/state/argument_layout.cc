@@ -1,28 +1,69 @@
 #include "state/argument_layout.h"
 
+#include <algorithm>
+#include <charconv>
+
 #include "base/logging.h"
+#include "state/command_table.h"
 
 namespace cidrel {
 namespace {
 
-// Trailing options are left out, since adding one changes no existing encoding.
+// The names and the texts are part of the disk format.
+constexpr std::string_view kVersionName = "max_execution_version";
+constexpr std::string_view kTrailingInfix = "_argument_";
+constexpr std::string_view kVersionInfix = " since execution version ";
+
+std::string get_type_name(ArgumentType type) {
+  return type == ArgumentType::kBytes     ? "bytes"
+         : type == ArgumentType::kInteger ? "integer"
+         : type == ArgumentType::kList    ? "list"
+         : type == ArgumentType::kFlag    ? "flag"
+                                          : "operations";
+}
+
+// Each trailing option has a layout of its own, since adding one changes no existing encoding. So
+// has each keyword, which reveals a swap of two options of one type.
 void add_argument_layouts(const std::vector<CommandSpec>& commands, const std::string& prefix,
                           std::vector<ArgumentLayout>& layouts) {
   for (const CommandSpec& command : commands) {
+    const std::string name = prefix + std::to_string(command.opcode);
+    const size_t command_index = layouts.size();
+    layouts.push_back({name, {}});
     std::vector<std::string> words;
     if (command.has_request_id()) words.emplace_back("request_id");
-    for (const ArgumentSpec& argument : command.arguments) {
-      if (argument.is_trailing()) continue;
-      const std::string type = argument.type == ArgumentType::kBytes     ? "bytes"
-                               : argument.type == ArgumentType::kInteger ? "integer"
-                               : argument.type == ArgumentType::kList    ? "list"
-                                                                         : "operations";
-      words.push_back(argument.is_optional() ? "[" + type + "]" : type);
+    for (size_t index = 0; index < command.arguments.size(); ++index) {
+      const ArgumentSpec& argument = command.arguments[index];
+      const std::string type = get_type_name(argument.type);
+      if (argument.is_optional() &&
+          std::ranges::count(command.arguments, argument.keyword, &ArgumentSpec::keyword) == 1) {
+        layouts.push_back({fmt::format("{}_keyword_{}", name, argument.keyword),
+                           argument.is_trailing() ? fmt::format("as argument {}", index)
+                                                  : fmt::format("as field {}", words.size())});
+      }
+      if (argument.is_trailing()) {
+        layouts.push_back(
+            {fmt::format("{}{}{}", name, kTrailingInfix, index),
+             fmt::format("{}{}{}", type, kVersionInfix, argument.min_execution_version)});
+      } else {
+        words.push_back(argument.is_optional() ? "[" + type + "]" : type);
+      }
     }
-    const std::string name = prefix + std::to_string(command.opcode);
-    layouts.push_back({name, fmt::format("({})", fmt::join(words, " "))});
+    layouts[command_index].types = fmt::format("({})", fmt::join(words, " "));
     add_argument_layouts(command.operations, name + "_operation_", layouts);
   }
+}
+
+std::string_view remove_version(std::string_view types) {
+  return types.substr(0, types.find(kVersionInfix));
+}
+
+// Parses the last word of `types`.
+uint32_t parse_version(std::string_view types) {
+  types.remove_prefix(types.rfind(' ') + 1);
+  uint32_t version = 0;
+  std::from_chars(types.begin(), types.end(), version);
+  return version;
 }
 
 }  // namespace
@@ -30,7 +71,30 @@ void add_argument_layouts(const std::vector<CommandSpec>& commands, const std::s
 std::vector<ArgumentLayout> list_argument_layouts(const StateMachine& state_machine) {
   std::vector<ArgumentLayout> layouts;
   add_argument_layouts(state_machine.list_commands(), "opcode_", layouts);
+  layouts.push_back({std::string(kVersionName),
+                     std::to_string(CommandTable(state_machine).get_max_execution_version())});
   return layouts;
+}
+
+std::optional<std::string> find_layout_conflict(const ArgumentLayout& stored,
+                                                std::span<const ArgumentLayout> layouts) {
+  const auto find_layout = [&](std::string_view name) {
+    const auto layout = std::ranges::find(layouts, name, &ArgumentLayout::name);
+    return layout == layouts.end() ? nullptr : &*layout;
+  };
+  if (stored.name == kVersionName) return std::nullopt;
+  if (const ArgumentLayout* layout = find_layout(stored.name)) {
+    if (remove_version(layout->types) == remove_version(stored.types)) return std::nullopt;
+    return layout->types;
+  }
+  // A program that returns from an upgrade lacks the options of the version that was never enabled.
+  const size_t infix_index = stored.name.rfind(kTrailingInfix);
+  const ArgumentLayout* version = find_layout(kVersionName);
+  const bool is_removed_option =
+      infix_index != std::string::npos &&
+      find_layout(std::string_view(stored.name).substr(0, infix_index)) != nullptr &&
+      version != nullptr && parse_version(stored.types) <= parse_version(version->types);
+  return is_removed_option ? std::optional<std::string>("none") : std::nullopt;
 }
 
 }  // namespace cidrel

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -8,7 +10,8 @@
 
 namespace cidrel {
 
-// The argument types of an opcode. They determine the encoding and the fingerprint of its commands.
+// One fact about the arguments of an opcode that the encoding, the fingerprint or the words of its
+// stored commands depend on. Every release ignores the names that it does not know.
 struct ArgumentLayout {
   std::string name;
   std::string types;
@@ -16,5 +19,10 @@ struct ArgumentLayout {
 };
 
 std::vector<ArgumentLayout> list_argument_layouts(const StateMachine& state_machine);
+
+// If a program with `layouts` would misread the commands that were written under `stored`, returns
+// what it has in place of `stored.types`.
+std::optional<std::string> find_layout_conflict(const ArgumentLayout& stored,
+                                                std::span<const ArgumentLayout> layouts);
 
 }  // namespace cidrel

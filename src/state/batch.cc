@@ -18,6 +18,8 @@ size_t get_max_result_bytes(const CommandSpec& spec) {
 BatchBuilder::BatchBuilder(const BatchAttributes& attributes) : payload_(kBatchHeaderBytes, '\0') {
   if (attributes.program != kBuiltinProgram)
     ByteWriter(payload_).write(kAttributeMarker, AttributeTag::kProgram, attributes.program);
+  if (attributes.has_exact_since)
+    ByteWriter(payload_).write(kAttributeMarker, AttributeTag::kExactSince);
   prefix_bytes_ = payload_.size();
   clear();
 }
@@ -25,8 +27,8 @@ BatchBuilder::BatchBuilder(const BatchAttributes& attributes) : payload_(kBatchH
 bool BatchBuilder::has_capacity_for(const CommandSpec& spec, size_t command_bytes,
                                     size_t max_payload_bytes, size_t max_result_bytes) const {
   constexpr size_t kMaxOverheadBytes = 1 + kStreamSegmentBytes + sizeof(SegmentGap) + 1 +
-                                       kNewIdProofBytes + kMaxLengthPrefixBytes + 1 +
-                                       kBatchTrailerBytes;
+                                       kNewIdProofBytes + kMaxLengthPrefixBytes +
+                                       sizeof(kExtensionMarker) + 1 + kBatchTrailerBytes;
   return payload_.size() + kMaxOverheadBytes + command_bytes <= max_payload_bytes &&
          result_bytes_ + get_max_result_bytes(spec) <= max_result_bytes;
 }

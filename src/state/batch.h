@@ -114,13 +114,22 @@ inline constexpr ProgramFingerprint kBuiltinProgram = 0;  // The ledger of every
 
 // Never the first byte of a command's length.
 inline constexpr char kAttributeMarker = 0;
-enum class AttributeTag : uint8_t { kProgram = 1 };
+enum class AttributeTag : uint8_t { kProgram = 1, kExactSince };
+
+// From this cluster version on, proxies log BatchAttributes::has_exact_since and kExtensionMarker.
+inline constexpr uint32_t kExactSinceClusterVersion = 3;
+
+// An earlier release has discarded request IDs, and has not recorded at which position.
+inline constexpr Position kUnknownIdLossPosition{UINT64_MAX};
 
 // An attribute at its default takes no bytes. Any other is kAttributeMarker, its AttributeTag and
 // its value. A replica refuses a batch with an unknown tag, and stops at one in its log, so a new
 // attribute needs no new batch version. A control batch has no attributes.
 struct BatchAttributes {
   ProgramFingerprint program = kBuiltinProgram;  // That has logged the batch.
+  // A SINCE beyond the tail counts as 0, and the first such batch bounds an unknown loss of request
+  // IDs (kUnknownIdLossPosition) by the tail. Its tag has no value.
+  bool has_exact_since = false;
 };
 
 // `reader` is just after `header`. Returns false for an unknown or truncated attribute.
@@ -130,8 +139,12 @@ inline bool read_batch_attributes(const BatchHeader& header, ByteReader& reader,
          reader.get_remainder().starts_with(kAttributeMarker)) {
     reader.read_raw(sizeof(kAttributeMarker));
     AttributeTag tag = AttributeTag::kProgram;
-    if (!reader.read(tag) || tag != AttributeTag::kProgram || !reader.read(attributes.program))
+    if (!reader.read(tag)) return false;
+    if (tag == AttributeTag::kExactSince) {
+      attributes.has_exact_since = true;
+    } else if (tag != AttributeTag::kProgram || !reader.read(attributes.program)) {
       return false;
+    }
   }
   return true;
 }

@@ -26,7 +26,16 @@ inline constexpr Opcode kRequestCancelOpcode = 2;
 inline constexpr Opcode kRequestGetOpcode = 3;
 inline constexpr Opcode kLogTailOpcode = 4;
 inline constexpr Opcode kLogInfoOpcode = 5;
+// From cluster version 3 on, it precedes the opcode of each write for which
+// StateMachine::is_extension_write() is true. The history keeps it, so that a replay knows which
+// writes had it. It is no part of the command's fingerprint.
+inline constexpr char kExtensionMarker = 15;
 inline constexpr Opcode kFirstApplicationOpcode = 16;
+
+inline ByteView strip_extension_marker(ByteView canonical) {
+  if (canonical.starts_with(kExtensionMarker)) canonical.remove_prefix(sizeof(kExtensionMarker));
+  return canonical;
+}
 
 enum class CommandKind : uint8_t { kRead, kWrite };
 
@@ -35,10 +44,10 @@ enum class ArgumentType : uint8_t {
   kInteger,  // Decimal digits. `minimum` and `maximum` bound the value.
   kFlag,     // A keyword without a value.
   // From `minimum` to `maximum` of CommandSpec::operations, each its name and its arguments. It
-  // must be the last required argument.
+  // must be the last required argument, and an operation cannot have one.
   kOperations,
   // From 1 to `max_count` strings, whose lengths `minimum` and `maximum` bound. It takes all
-  // remaining words, so it must be the last argument.
+  // remaining words, so it must be the last argument. In an operation, it ends the command.
   kList,
 };
 

@@ -7,6 +7,7 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "state/client_words.h"
+#include "state/declaration_check.h"
 
 namespace cidrel {
 namespace {
@@ -50,17 +51,17 @@ std::string format_usage(const CommandSpec& spec) {
   std::string usage(spec.name);
   if (spec.has_request_id()) usage += fmt::format(" {}", kRequestId.name);
   for (const ArgumentSpec& argument : spec.arguments) {
+    const std::string_view suffix = argument.type == ArgumentType::kList ? "..." : "";
     if (argument.type == ArgumentType::kFlag) {
       usage += fmt::format(" [{}]", argument.keyword);
     } else if (argument.is_optional()) {
-      usage += fmt::format(" [{} {}]", argument.keyword, argument.name);
+      usage += fmt::format(" [{} {}{}]", argument.keyword, argument.name, suffix);
     } else if (argument.type == ArgumentType::kOperations) {
       std::vector<std::string> usages;
       std::ranges::transform(spec.operations, std::back_inserter(usages), format_usage);
       usage += fmt::format(" <{}>...", fmt::join(usages, " | "));
     } else {
-      usage +=
-          fmt::format(" {}{}", argument.name, argument.type == ArgumentType::kList ? "..." : "");
+      usage += fmt::format(" {}{}", argument.name, suffix);
     }
   }
   return usage;
@@ -118,14 +119,20 @@ void append_canonical_form(const ParsedCommand& command, Bytes& output) {
   }
 }
 
+// The bytes of a parsed command's arguments that are no views of its words.
+struct ArgumentBuffers {
+  Bytes operations;
+  Bytes list;
+};
+
 // Consumes the words that follow a command's name.
 class WordParser {
  public:
   explicit WordParser(std::span<const ByteView> words) : words_(words), word_count_(words.size()) {}
 
-  // Stops before the first word that is no argument of `spec`. `operations` receives the bytes of
-  // the command's operations or list.
-  Status parse_command(const CommandSpec& spec, ParsedCommand& command, Bytes& operations) {
+  // Stops before the first word that is no argument of `spec`. `buffers` is empty, and `command`
+  // points into it.
+  Status parse_command(const CommandSpec& spec, ParsedCommand& command, ArgumentBuffers& buffers) {
     command.spec = &spec;
     if (spec.has_request_id()) {
       Argument request_id;
@@ -134,28 +141,18 @@ class WordParser {
     }
     const size_t required_count = count_required_arguments(spec);
     for (size_t index = 0; index < required_count; ++index) {
-      if (spec.arguments[index].type == ArgumentType::kOperations) {
-        CIDREL_RETURN_IF_ERROR(parse_operations(spec, spec.arguments[index], operations));
-        command.arguments[index] = {.bytes = operations, .is_present = true};
-      } else if (spec.arguments[index].type == ArgumentType::kList) {
-        const size_t count = words_.size();
-        CIDREL_RETURN_IF_ERROR(parse_list(spec, spec.arguments[index], operations));
-        command.arguments[index] = {operations, count, true};
-      } else {
-        CIDREL_RETURN_IF_ERROR(parse_value(spec, spec.arguments[index], command.arguments[index]));
-      }
+      CIDREL_RETURN_IF_ERROR(take_argument(command, index, buffers));
     }
     while (!words_.empty()) {
       size_t index = required_count;
       while (index < spec.arguments.size() &&
-             !matches_keyword(words_.front(), spec.arguments[index].keyword)) {
+             (command.arguments[index].is_present ||
+              !matches_keyword(words_.front(), spec.arguments[index].keyword))) {
         ++index;
       }
-      if (index == spec.arguments.size() || command.arguments[index].is_present) break;
+      if (index == spec.arguments.size()) break;
       take_word();
-      command.arguments[index].is_present = true;
-      if (spec.arguments[index].type == ArgumentType::kFlag) continue;
-      CIDREL_RETURN_IF_ERROR(parse_value(spec, spec.arguments[index], command.arguments[index]));
+      CIDREL_RETURN_IF_ERROR(take_argument(command, index, buffers));
     }
     return {};
   }
@@ -176,6 +173,24 @@ class WordParser {
   Error make_count_error(const CommandSpec& spec) const {
     return make_error("wrong number of arguments for '{}': got {}, expected {}", spec.name,
                       word_count_, format_usage(spec));
+  }
+
+  // Consumes the words of an argument that follow its keyword, if it has one.
+  Status take_argument(ParsedCommand& command, size_t index, ArgumentBuffers& buffers) {
+    const ArgumentSpec& spec = command.spec->arguments[index];
+    Argument& argument = command.arguments[index];
+    argument.is_present = true;
+    if (spec.type == ArgumentType::kOperations) {
+      CIDREL_RETURN_IF_ERROR(parse_operations(*command.spec, spec, buffers.operations));
+      argument.bytes = buffers.operations;
+    } else if (spec.type == ArgumentType::kList) {
+      argument.integer = words_.size();
+      CIDREL_RETURN_IF_ERROR(parse_list(*command.spec, spec, buffers.list));
+      argument.bytes = buffers.list;
+    } else if (spec.type != ArgumentType::kFlag) {
+      return parse_value(*command.spec, spec, argument);
+    }
+    return {};
   }
 
   Status parse_value(const CommandSpec& command, const ArgumentSpec& spec, Argument& argument) {
@@ -207,7 +222,8 @@ class WordParser {
       if (operation_spec == command.operations.end() || ++count > spec.maximum) break;
       WordParser parser(words_.subspan(1));
       ParsedCommand operation;
-      if (const Status status = parser.parse_command(*operation_spec, operation, canonical);
+      ArgumentBuffers buffers;
+      if (const Status status = parser.parse_command(*operation_spec, operation, buffers);
           !status) {
         return make_error("operation {}: {}", count, status.get_error().message);
       }
@@ -315,17 +331,9 @@ CommandTable::CommandTable(const StateMachine& state_machine)
                   spec.name, spec.opcode);
     commands_.push_back(std::move(spec));
   }
-  for (const CommandSpec& spec : commands_) {
-    CIDREL_ASSERT(commands_by_opcode_[spec.opcode] == nullptr && find_command(spec.name) == &spec,
-                  "{} repeats an opcode or a name, or is not upper-case", spec.name);
-    CIDREL_ASSERT(spec.arguments.size() <= kMaxArguments &&
-                      std::ranges::is_sorted(spec.arguments, {}, &ArgumentSpec::is_optional),
-                  "{} has more than {} arguments, or a required one after an optional one",
-                  spec.name, kMaxArguments);
-    CIDREL_ASSERT(!spec.is_write() || spec.max_reply_bytes <= kMaxWriteReplyBytes,
-                  "max_reply_bytes of the write {} exceeds {}", spec.name, kMaxWriteReplyBytes);
-    commands_by_opcode_[spec.opcode] = &spec;
-  }
+  const Status status = check_declarations(commands_);
+  CIDREL_ASSERT(status.is_ok(), "{}", status.get_error().message);
+  for (const CommandSpec& spec : commands_) commands_by_opcode_[spec.opcode] = &spec;
   max_execution_version_ = find_max_execution_version(commands_);
   std::ranges::copy(state_machine.list_statuses(), std::back_inserter(status_names_));
   CIDREL_ASSERT(status_names_.size() <= kMaxStatusCount, "{} statuses", status_names_.size());
@@ -341,9 +349,9 @@ const CommandSpec* CommandTable::find_command(std::string_view name) const {
 Status CommandTable::encode_command(const CommandSpec& spec, std::span<const ByteView> words,
                                     Bytes& output) const {
   ParsedCommand command;
-  Bytes operations;
+  ArgumentBuffers buffers;
   WordParser parser(words);
-  CIDREL_RETURN_IF_ERROR(parser.parse_command(spec, command, operations));
+  CIDREL_RETURN_IF_ERROR(parser.parse_command(spec, command, buffers));
   CIDREL_RETURN_IF_ERROR(parser.check_end(spec));
   // validate_command() must see what it sees in decode_command().
   if (!spec.operations.empty()) count_operations(command);
@@ -355,6 +363,7 @@ Status CommandTable::encode_command(const CommandSpec& spec, std::span<const Byt
 }
 
 bool CommandTable::decode_command(ByteView canonical, ParsedCommand& command) const {
+  canonical = strip_extension_marker(canonical);
   if (canonical.empty()) return false;
   const CommandSpec* spec = commands_by_opcode_[static_cast<Opcode>(canonical[0])];
   return spec != nullptr && decode_arguments(*spec, canonical.substr(1), command) &&

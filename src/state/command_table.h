@@ -19,10 +19,11 @@ namespace cidrel {
 // an optional argument. Operations are bytes, which hold the canonical form of each with a varint
 // length, and a list holds its strings likewise. If any trailing option is present, a byte with one
 // bit for each argument follows, and then the values of those options. So adding one to a
-// command changes no earlier form. Two commands are equal exactly if their canonical forms are.
+// command changes no earlier form. Two commands are equal exactly if their canonical forms are,
+// after strip_extension_marker().
 class CommandTable {
  public:
-  // `state_machine` must outlive the table. Aborts if its declarations are inconsistent.
+  // `state_machine` must outlive the table. Aborts unless check_declarations() succeeds.
   explicit CommandTable(const StateMachine& state_machine);
   CommandTable(const CommandTable&) = delete;
   CommandTable& operator=(const CommandTable&) = delete;

@@ -49,6 +49,7 @@ std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
   speculative_entries_.clear();
   speculative_bytes_ = 0;
   position_conflicts_.clear();
+  if (id_loss_bound_index_ > summary.point.index) set_id_loss_position(kUnknownIdLossPosition);
   read_replies_ = ReadReplyCache(
       index_.get_options().read_reply_cache_bytes,
       summary.point.index == LogIndex{} ? Position{} : summary.position + 1, summary.point.index);
@@ -180,6 +181,11 @@ void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplic
   transaction_.set_kept_records(window_.get_kept_records(executed_.dedup_floor));
   queue_.set_requests_may_be_pinned(!is_legacy || window_.may_expire_ids());
   results_.append_value(outcome);
+  if (id_loss_position_ == kUnknownIdLossPosition && outcome == BatchOutcome::kExecuted &&
+      member_->attributes.has_exact_since) {
+    id_loss_position_ = executed_.position;
+    id_loss_bound_index_ = executed_.point.index + 1;
+  }
   if (outcome == BatchOutcome::kExecuted && member_->header.kind == BatchKind::kControl) {
     execute_control_batch();
   } else if (outcome == BatchOutcome::kExecuted) {
@@ -333,11 +339,6 @@ void Executor::finish_reply() {
   results_.append_with_length(reply);
 }
 
-void Executor::check_reply_size(const CommandSpec& spec) const {
-  CIDREL_ASSERT(get_reply().size() <= spec.max_reply_bytes, "{} replied with {} bytes", spec.name,
-                get_reply().size());
-}
-
 bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                                Deduplication deduplication) {
   const size_t request_index = command.begin.requests;
@@ -362,10 +363,12 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
     return false;
   }
   if (deduplication == Deduplication::kEnabled && may_be_forgotten(command.parsed)) {
+    const uint64_t since = command.parsed.arguments[0].integer;
     ReplyWriter(results_).write_error(
         fmt::format("FORGOTTEN the request ID is absent, but IDs through position {} may have "
                     "expired or been discarded, and SINCE is {}",
-                    get_last_forgotten_position(), command.parsed.arguments[0].integer));
+                    get_last_forgotten_position(),
+                    since > executed_.position.value ? "beyond the tail" : fmt::to_string(since)));
     // A cancel then leaves no record, so a later copy may be answered with a later position.
     if (command.parsed.spec->is_write()) return false;
   } else if (!command.parsed.spec->is_write()) {
@@ -391,7 +394,11 @@ bool Executor::may_be_forgotten(const ParsedCommand& command) const {
   const Opcode opcode = command.spec->opcode;
   if (opcode != kRequestGetOpcode && opcode != kRequestCancelOpcode) return false;
   const Argument& since = command.arguments[0];
-  return since.is_present && since.integer < get_last_forgotten_position().value;
+  // No client has seen such a position in this log, so it proves nothing about the write's own.
+  const bool is_beyond_tail =
+      member_->attributes.has_exact_since && since.integer > executed_.position.value;
+  return since.is_present &&
+         (is_beyond_tail ? 0 : since.integer) < get_last_forgotten_position().value;
 }
 
 void Executor::skip_command(const PreparedBatch& batch, const PreparedCommand& command) {
@@ -450,7 +457,16 @@ void Executor::execute_read(const ParsedCommand& command) {
     return;
   }
   commands_.get_state_machine().apply_read(command, transaction_, reply);
-  check_reply_size(*command.spec);
+  const size_t reply_bytes = get_reply().size();
+  const size_t max_bytes = command.spec->max_reply_bytes;
+  if (reply_bytes <= max_bytes) [[likely]]
+    return;
+  results_.truncate(reply_offset_);
+  // The batch has reserved only `max_bytes` for the error too.
+  if (max_bytes < sizeof(ReplyShape) + std::string_view("ERR ").size()) return reply.write_lost();
+  reply.write_error(fmt::format("ERR too long a reply: {} bytes, but max_reply_bytes of {} is {}",
+                                reply_bytes, command.spec->name, max_bytes)
+                        .substr(0, max_bytes - sizeof(ReplyShape)));
 }
 
 // A resubmission has the lowest known position of its commands. A command's first batch may have a
@@ -487,6 +503,18 @@ void Executor::answer_from_record(const ParsedCommand& command, uint64_t fingerp
   results_.append(record.elements);
 }
 
+std::optional<std::string_view> Executor::apply_write(const ParsedCommand& command) {
+  ReplyWriter reply(results_);
+  try {
+    commands_.get_state_machine().apply_write(command, transaction_, reply);
+  } catch (const DeclinedWrite& declined) {
+    return declined.status;
+  }
+  if (get_reply().size() > command.spec->max_reply_bytes) [[unlikely]]
+    return kSizeLimitStatus;
+  return std::nullopt;
+}
+
 void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& command) {
   const CommandSpec& spec = *command.parsed.spec;
   const DedupKey& key = batch.request_keys[command.begin.requests];
@@ -495,12 +523,13 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
   reply.begin_array(++executed_.position);
   has_legacy_hash_ = member_->header.version <= kLastBatchVersionWithoutTrailer;
   const size_t elements_offset = results_.get_size();
-  if (spec.opcode >= kFirstApplicationOpcode) {
-    commands_.get_state_machine().apply_write(command.parsed, transaction_, reply);
-  } else {
+  if (spec.opcode < kFirstApplicationOpcode) {
     reply.add_status(spec.opcode == kRequestCancelOpcode ? kStatusCancelled : kStatusOk);
+  } else if (const auto status = apply_write(command.parsed)) [[unlikely]] {
+    transaction_.undo_command();
+    results_.truncate(elements_offset);
+    reply.add_bytes(*status);
   }
-  check_reply_size(spec);
   RequestRecord record{executed_.position, fingerprint,
                        results_.get_view().substr(elements_offset)};
   transaction_.finish_write(key, record);
@@ -600,6 +629,7 @@ std::shared_ptr<void> Executor::roll_back(LogIndex index) {
   get_closed_pins().roll_back(executed_.position);
   streams_.roll_back(index);
   periods_.roll_back(index);
+  if (id_loss_bound_index_ > index) set_id_loss_position(kUnknownIdLossPosition);
   read_replies_.roll_back(index);
   while (get_position_conflict_index() > index) position_conflicts_.pop_back();
   load_window();

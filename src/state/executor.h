@@ -84,8 +84,15 @@ class Executor {
   // they superseded there.
   void set_source_window(DedupWindow window) { source_window_ = std::move(window); }
   // See Manifest::id_loss_position.
-  void set_id_loss_position(Position position) { id_loss_position_ = position; }
-  Position get_id_loss_position() const { return id_loss_position_; }
+  void set_id_loss_position(Position position) {
+    id_loss_position_ = position;
+    id_loss_bound_index_ = {};
+  }
+  // Of the committed state.
+  Position get_id_loss_position() const {
+    return id_loss_bound_index_ > committed_.point.index ? kUnknownIdLossPosition
+                                                         : id_loss_position_;
+  }
 
   const StateSummary& get_executed() const { return executed_; }
   const StateSummary& get_committed() const { return committed_; }
@@ -152,15 +159,16 @@ class Executor {
   void execute_read(const ParsedCommand& command);
   // The current batch sees every request ID after this position, and so does each copy of it.
   Position get_last_forgotten_position() const;
-  // Whether `command` has a SINCE before that position.
+  // Whether `command` has a SINCE before that position, or one that is no position of this log.
   bool may_be_forgotten(const ParsedCommand& command) const;
   bool has_expired_for_deferred_copy(const RequestRecord& record) const;
   void answer_from_record(const ParsedCommand& command, uint64_t fingerprint,
                           const RequestRecord& record);
   void execute_write(const PreparedBatch& batch, const PreparedCommand& command);
+  // Returns the status if the write is declined. The caller then undoes it.
+  std::optional<std::string_view> apply_write(const ParsedCommand& command);
   // Of the current command, so far.
   ByteView get_reply() const { return results_.get_view().substr(reply_offset_); }
-  void check_reply_size(const CommandSpec& spec) const;
   void begin_reply();
   void finish_reply();
   // Derives the members below that cache a part of the table or of `executed_`.
@@ -177,6 +185,7 @@ class Executor {
   DedupWindow window_;  // A decoded copy of its record in the table.
   DedupWindow source_window_;
   Position id_loss_position_;
+  LogIndex id_loss_bound_index_;  // Of the entry that has replaced kUnknownIdLossPosition, or 0.
   // Whether the table's hash is that of the earlier releases, which have logged the last write.
   bool has_legacy_hash_ = false;
   std::optional<Position> refusal_position_;  // The tail at the last lookup-only batch.

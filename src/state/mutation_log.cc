@@ -4,10 +4,11 @@
 #include <vector>
 
 namespace cidrel {
+namespace {
 
-void compact_mutation_log(AppendBuffer& log, KeptMutation kept) {
+// Moves the kept mutations of `input` to `output`, which may overlap it, and returns their size.
+size_t move_kept_mutations(ByteView input, KeptMutation kept, char* output) {
   std::vector<Mutation> mutations;
-  ByteView input = log.get_view();
   while (const auto mutation = Mutation::take_first(input)) mutations.push_back(*mutation);
   if (kept == KeptMutation::kLast) std::ranges::reverse(mutations);
   std::ranges::stable_sort(mutations, {}, &Mutation::get_key);
@@ -17,10 +18,20 @@ void compact_mutation_log(AppendBuffer& log, KeptMutation kept) {
   size_t size = 0;
   for (const Mutation mutation : mutations) {
     const ByteView encoding = mutation.get_encoding();
-    std::memmove(log.get_data() + size, encoding.data(), encoding.size());
+    std::memmove(output + size, encoding.data(), encoding.size());
     size += encoding.size();
   }
-  log.truncate(size);
+  return size;
+}
+
+}  // namespace
+
+size_t compact_mutation_log(AppendBuffer& log, KeptMutation kept, size_t split_offset) {
+  const ByteView input = log.get_view();
+  const size_t offset = move_kept_mutations(input.substr(0, split_offset), kept, log.get_data());
+  log.truncate(offset +
+               move_kept_mutations(input.substr(split_offset), kept, log.get_data() + offset));
+  return offset;
 }
 
 }  // namespace cidrel

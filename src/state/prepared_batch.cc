@@ -240,6 +240,7 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
       batch.is_deferrable.push_back(is_deferrable ? 1 : 0);
       batch.id_times.push_back(parse_id_time(command.parsed.request_id));
       request_ids_.emplace_back(command.parsed.request_id.data(), command.parsed.request_id.size());
+      canonical = strip_extension_marker(canonical);
       request_commands_.emplace_back(canonical.data(), canonical.size());
     }
     if (spec.opcode >= kFirstApplicationOpcode) {

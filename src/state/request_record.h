@@ -16,6 +16,8 @@ struct RequestRecord {
   // If the write reused an expired ID: where the window of the ID's previous record started. It is
   // 0 if no batch could see that record any more.
   Position superseded_position;
+  // Only with a pinned value. See StateReader::find_base_pinned().
+  bool has_extension_pin = false;
 };
 
 // A record in KeySpace::kPinned: the request's record, which outlives the index's copy, and then
@@ -26,6 +28,9 @@ struct PinnedRecord {
 };
 
 namespace internal {
+
+// In the stored position of a PinnedRecord.
+inline constexpr uint64_t kExtensionPinBit = uint64_t{1} << 62;
 
 // Writes `value`, with a low bit that tells whether `superseded_position` follows.
 inline void write_positions(uint64_t value, Position superseded_position, AppendBuffer& output) {
@@ -65,7 +70,9 @@ inline RequestRecord decode_index_record(const DedupRecord& encoded) {
 inline ByteView encode_pinned_record(const RequestRecord& request, ByteView value,
                                      AppendBuffer& buffer) {
   buffer.clear();
-  internal::write_positions(request.position.value, request.superseded_position, buffer);
+  internal::write_positions(
+      request.position.value | (request.has_extension_pin ? internal::kExtensionPinBit : 0),
+      request.superseded_position, buffer);
   buffer.append_value(request.fingerprint);
   buffer.append_with_length(request.elements);
   buffer.append(value);
@@ -75,7 +82,9 @@ inline ByteView encode_pinned_record(const RequestRecord& request, ByteView valu
 inline PinnedRecord decode_pinned_record(ByteView encoded) {
   PinnedRecord record;
   ByteReader reader(encoded);
-  record.request.position = {internal::read_positions(reader, record.request.superseded_position)};
+  const uint64_t position = internal::read_positions(reader, record.request.superseded_position);
+  record.request.position = {position & ~internal::kExtensionPinBit};
+  record.request.has_extension_pin = (position & internal::kExtensionPinBit) != 0;
   reader.read(record.request.fingerprint, record.request.elements);
   record.value = reader.get_remainder();
   return record;

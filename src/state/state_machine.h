@@ -17,6 +17,15 @@ namespace cidrel {
 inline constexpr size_t kMaxKeyBytes = 1023;
 inline constexpr size_t kMaxValueBytes = size_t{128} << 10;
 
+// The status of a write that exceeds a limit on keys, values or replies.
+inline constexpr std::string_view kSizeLimitStatus = "size_limit_exceeded";
+
+// The library throws it through StateMachine::apply_write(), which must not catch it. The write's
+// mutations are then undone, and it commits with the reply [position, status].
+struct DeclinedWrite {
+  std::string_view status;
+};
+
 // The replicated byte-key to byte-value table, as a command sees it. A returned view is valid until
 // the next mutation.
 //
@@ -31,7 +40,11 @@ class StateReader {
   virtual ~StateReader() = default;
   virtual std::optional<ByteView> find(ByteView key) = 0;
   virtual std::optional<ByteView> find_pinned(ByteView request_id) = 0;
-  // The position of the write `request_id`, which must have a pinned value.
+  // Like find_pinned(), but skips what an extension's write has passed to pin().
+  virtual std::optional<ByteView> find_base_pinned(ByteView request_id) {
+    return find_pinned(request_id);
+  }
+  // The position of the write `request_id`, or 0 if it has no pinned value.
   virtual Position get_pin_position(ByteView request_id) = 0;
   virtual std::optional<ByteView> find_auxiliary(ByteView key) = 0;
   virtual std::optional<ByteView> find_ordered(const OrderedKey& key) = 0;
@@ -41,13 +54,16 @@ class StateReader {
   virtual bool is_legacy_command() const { return false; }
 };
 
-// Exceeding kMaxKeyBytes or kMaxValueBytes is a bug in the state machine, and aborts.
+// Storing a key above kMaxKeyBytes or a value above kMaxValueBytes throws DeclinedWrite. Such a key
+// is absent for every other function.
 class StateWriter : public StateReader {
  public:
   virtual void put(ByteView key, ByteView value) = 0;
   virtual void erase(ByteView key) = 0;
   // Pins `value` to the current write. It becomes visible when the write ends.
   virtual void pin(ByteView value) = 0;
+  // The same for the base class, whose code an extension's write may call. See find_base_pinned().
+  virtual void pin_base(ByteView value) { pin(value); }
   // Replaces a pinned value. Like unpin(), it does nothing if there is none.
   virtual void update_pinned(ByteView request_id, ByteView value) = 0;
   virtual void unpin(ByteView request_id) = 0;
@@ -86,6 +102,9 @@ class StateMachine {
   // it to add logic or parameters from elsewhere. Only the built-in ledger returns nothing.
   virtual std::optional<uint64_t> compute_code_checksum() const;
 
+  // Whether a derived class has added the write `spec` to a state machine that pins values itself.
+  virtual bool is_extension_write(const CommandSpec& /*spec*/) const { return false; }
+
   // Checks what a CommandSpec cannot express, at the proxy. The error reaches the client as ERR.
   // A replica repeats the check, so the functions below see only commands that passed it.
   virtual Status validate_command(const ParsedCommand& /*command*/) const { return {}; }
@@ -98,7 +117,8 @@ class StateMachine {
     keys.push_back(pinned_value.substr(std::min<size_t>(key_offset, pinned_value.size())));
   }
 
-  // The reply is [position, elements added to `reply`...], within the spec's max_reply_bytes.
+  // The reply is [position, elements added to `reply`...]. Beyond the spec's max_reply_bytes, a
+  // write is declined with kSizeLimitStatus, and a read gets ERR.
   // apply_write() runs at most once for a request ID; retries get the stored reply.
   virtual void apply_write(const ParsedCommand& command, StateWriter& state,
                            ReplyWriter& reply) const = 0;

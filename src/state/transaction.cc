@@ -13,7 +13,8 @@ namespace {
 constexpr size_t kMinCompactionBytes = size_t{8} << 20;
 
 void check_value_size(size_t size) {
-  CIDREL_ASSERT(size <= kMaxValueBytes, "a state machine put {} bytes", size);
+  if (size > kMaxValueBytes) [[unlikely]]
+    throw DeclinedWrite{kSizeLimitStatus};
 }
 
 }  // namespace
@@ -22,6 +23,7 @@ void Transaction::begin_entry(Position collision_threshold) {
   collision_threshold_ = collision_threshold;
   redo_log_.clear();
   undo_log_.clear();
+  command_redo_offset_ = command_undo_offset_ = 0;
   compaction_bytes_ = kMinCompactionBytes;
 }
 
@@ -84,22 +86,37 @@ void Transaction::finish_write(const DedupKey& key, RequestRecord& record) {
   record.superseded_position = superseded_position_;
   insert_record(key, batch_->id_times[command_->begin.requests], record);
   if (!has_pinned_value_) return;
+  record.has_extension_pin = has_extension_pin_;
   apply_mutation(make_pinned_key(key),
                  encode_pinned_record(record, pinned_value_.get_view(), scratch_));
+}
+
+void Transaction::undo_command() {
+  std::vector<Mutation> mutations;
+  ByteView undo_log = undo_log_.get_view().substr(command_undo_offset_);
+  while (const auto mutation = Mutation::take_first(undo_log)) mutations.push_back(*mutation);
+  std::ranges::reverse(mutations);
+  table_->apply_all(mutations);
+  undo_log_.truncate(command_undo_offset_);
+  redo_log_.truncate(command_redo_offset_);
+  // The effects of unpin().
+  index_.roll_back(position_ - 1);
+  closed_pins_.roll_back(position_ - 1);
+  has_pinned_value_ = false;
 }
 
 void Transaction::apply_mutation(const TableKey& key, const std::optional<ByteView>& value) {
   table_->apply(key, Mutation::append(redo_log_, key, value), &undo_log_);
   if (redo_log_.get_size() + undo_log_.get_size() <= compaction_bytes_) return;
   // Each command of an entry may rewrite the same large value.
-  compact_mutation_log(redo_log_, KeptMutation::kLast);
-  compact_mutation_log(undo_log_, KeptMutation::kFirst);
+  command_redo_offset_ = compact_mutation_log(redo_log_, KeptMutation::kLast, command_redo_offset_);
+  command_undo_offset_ =
+      compact_mutation_log(undo_log_, KeptMutation::kFirst, command_undo_offset_);
   compaction_bytes_ =
       std::max(kMinCompactionBytes, 2 * (redo_log_.get_size() + undo_log_.get_size()));
 }
 
 TableKey Transaction::make_key(ByteView key, KeySpace space) {
-  CIDREL_ASSERT(key.size() <= kMaxKeyBytes, "a state machine used a key of {} bytes", key.size());
   for (size_t index = command_->begin.keys; index < command_->end.keys; ++index) {
     if (is_same_view(batch_->keys[index], key)) {
       return {static_cast<KeyHash>(batch_->key_hashes[index]), space, key};
@@ -120,7 +137,24 @@ DedupKey Transaction::hash_request_id(ByteView request_id) const {
   return hasher_.hash_request_id(request_id);
 }
 
-std::optional<ByteView> Transaction::find(ByteView key) { return table_->find(make_key(key)); }
+std::optional<ByteView> Transaction::find_value(ByteView key, KeySpace space) {
+  if (key.size() > kMaxKeyBytes) [[unlikely]]
+    return std::nullopt;
+  return table_->find(make_key(key, space));
+}
+
+void Transaction::set_value(ByteView key, KeySpace space, const std::optional<ByteView>& value) {
+  if (key.size() > kMaxKeyBytes) [[unlikely]] {
+    if (value) throw DeclinedWrite{kSizeLimitStatus};
+    return;
+  }
+  if (value) check_value_size(value->size());
+  apply_mutation(make_key(key, space), value);
+}
+
+std::optional<ByteView> Transaction::find(ByteView key) {
+  return find_value(key, KeySpace::kApplication);
+}
 
 std::optional<ByteView> Transaction::find_pinned(ByteView request_id) {
   const DedupKey key = hash_request_id(request_id);
@@ -129,22 +163,36 @@ std::optional<ByteView> Transaction::find_pinned(ByteView request_id) {
   return decode_pinned_record(*pinned).value;
 }
 
-void Transaction::put(ByteView key, ByteView value) {
-  check_value_size(value.size());
-  apply_mutation(make_key(key), value);
+std::optional<ByteView> Transaction::find_base_pinned(ByteView request_id) {
+  const DedupKey key = hash_request_id(request_id);
+  const auto pinned = table_->find(make_pinned_key(key));
+  if (!pinned) return std::nullopt;
+  const PinnedRecord record = decode_pinned_record(*pinned);
+  if (record.request.has_extension_pin) return std::nullopt;
+  return record.value;
 }
 
-void Transaction::erase(ByteView key) { apply_mutation(make_key(key), std::nullopt); }
+void Transaction::put(ByteView key, ByteView value) {
+  set_value(key, KeySpace::kApplication, value);
+}
+
+void Transaction::erase(ByteView key) { set_value(key, KeySpace::kApplication, std::nullopt); }
 
 void Transaction::pin(ByteView value) {
-  CIDREL_ASSERT(value.size() <= kMaxValueBytes, "a state machine pinned {} bytes", value.size());
+  pin_base(value);
+  has_extension_pin_ = command_->canonical.starts_with(kExtensionMarker);
+}
+
+void Transaction::pin_base(ByteView value) {
+  check_value_size(value.size());
   has_pinned_value_ = true;
+  has_extension_pin_ = false;
   pinned_value_.clear();
   pinned_value_.append(value);
 }
 
 void Transaction::update_pinned(ByteView request_id, ByteView value) {
-  CIDREL_ASSERT(value.size() <= kMaxValueBytes, "a state machine pinned {} bytes", value.size());
+  check_value_size(value.size());
   const DedupKey key = hash_request_id(request_id);
   const auto pinned = table_->find(make_pinned_key(key));
   if (!pinned) return;
@@ -170,16 +218,15 @@ void Transaction::unpin(ByteView request_id) {
 Position Transaction::get_pin_position(ByteView request_id) {
   const DedupKey key = hash_request_id(request_id);
   const auto pinned = table_->find(make_pinned_key(key));
-  CIDREL_ASSERT(pinned.has_value(), "a state machine asked for the position of an absent pin");
-  return decode_pinned_record(*pinned).request.position;
+  return pinned ? decode_pinned_record(*pinned).request.position : Position();
 }
 
 std::optional<ByteView> Transaction::find_auxiliary(ByteView key) {
-  return table_->find(make_key(key, KeySpace::kAuxiliary));
+  return find_value(key, KeySpace::kAuxiliary);
 }
 
 std::optional<ByteView> Transaction::find_ordered(const OrderedKey& key) {
-  return table_->find(make_key(key.get_bytes(), KeySpace::kOrdered));
+  return find_value(key.get_bytes(), KeySpace::kOrdered);
 }
 
 std::vector<ByteView> Transaction::list_ordered(uint64_t max_rank, size_t max_count) {
@@ -187,13 +234,11 @@ std::vector<ByteView> Transaction::list_ordered(uint64_t max_rank, size_t max_co
 }
 
 void Transaction::set_auxiliary(ByteView key, std::optional<ByteView> value) {
-  if (value) check_value_size(value->size());
-  apply_mutation(make_key(key, KeySpace::kAuxiliary), value);
+  set_value(key, KeySpace::kAuxiliary, value);
 }
 
 void Transaction::set_ordered(const OrderedKey& key, std::optional<ByteView> value) {
-  if (value) check_value_size(value->size());
-  apply_mutation(make_key(key.get_bytes(), KeySpace::kOrdered), value);
+  set_value(key.get_bytes(), KeySpace::kOrdered, value);
 }
 
 }  // namespace cidrel

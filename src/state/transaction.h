@@ -45,7 +45,11 @@ class Transaction final : public StateWriter {
     superseded_position_ = {};
     may_collide_ = true;
     has_pinned_value_ = false;
+    command_redo_offset_ = redo_log_.get_size();
+    command_undo_offset_ = undo_log_.get_size();
   }
+  // Undoes what the state machine has done since begin_command().
+  void undo_command();
   // `key` was passed to DedupIndex::prepare_lookups(). The result is valid until the next mutation.
   std::optional<RequestRecord> find_request(const DedupKey& key);
   // Follows the command's find_request(), with the same `key`.
@@ -68,10 +72,12 @@ class Transaction final : public StateWriter {
 
   std::optional<ByteView> find(ByteView key) override;
   std::optional<ByteView> find_pinned(ByteView request_id) override;
+  std::optional<ByteView> find_base_pinned(ByteView request_id) override;
   bool is_legacy_command() const override { return is_legacy_; }
   void put(ByteView key, ByteView value) override;
   void erase(ByteView key) override;
   void pin(ByteView value) override;
+  void pin_base(ByteView value) override;
   void update_pinned(ByteView request_id, ByteView value) override;
   void unpin(ByteView request_id) override;
   Position get_pin_position(ByteView request_id) override;
@@ -85,7 +91,9 @@ class Transaction final : public StateWriter {
  private:
   bool is_read_pending(const DedupKey& key) const;
   void insert_record(const DedupKey& key, IdTime id_time, const RequestRecord& request);
-  TableKey make_key(ByteView key, KeySpace space = KeySpace::kApplication);
+  TableKey make_key(ByteView key, KeySpace space);
+  std::optional<ByteView> find_value(ByteView key, KeySpace space);
+  void set_value(ByteView key, KeySpace space, const std::optional<ByteView>& value);
   DedupKey hash_request_id(ByteView request_id) const;
 
   const KeyHasher& hasher_;
@@ -110,7 +118,10 @@ class Transaction final : public StateWriter {
   Position superseded_position_;
   bool may_collide_ = true;
   bool has_found_resident_record_ = false;
+  size_t command_redo_offset_ = 0;  // Where the command's mutations begin.
+  size_t command_undo_offset_ = 0;
   bool has_pinned_value_ = false;
+  bool has_extension_pin_ = false;
   AppendBuffer pinned_value_;
   AppendBuffer scratch_;
   // The last key that had no hint. A command usually reads such a key and then writes it.

@@ -19,12 +19,12 @@ Status StateIdentity::check_manifest(const Manifest& manifest) const {
         EPROTO};
   }
   for (const ArgumentLayout& stored : manifest.argument_layouts) {
-    const auto layout = std::ranges::find(argument_layouts, stored.name, &ArgumentLayout::name);
-    if (layout == argument_layouts.end() || layout->types == stored.types) continue;
+    const std::optional<std::string> types = find_layout_conflict(stored, argument_layouts);
+    if (!types) continue;
     return Error{fmt::format("the checkpoint was written with other arguments of a command: it has "
                              "{} {}, but this program has {}; restore them, and give the changed "
                              "command a new opcode and name",
-                             stored.name, stored.types, layout->types),
+                             stored.name, stored.types, *types),
                  EPROTO};
   }
   return {};

@@ -9,6 +9,7 @@
 #include "disk/block_file.h"
 #include "history/types/log_branches.h"
 #include "state/argument_layout.h"
+#include "state/batch.h"
 #include "state/closed_pins.h"
 #include "state/state_summary.h"
 #include "state/stream_table.h"
@@ -18,8 +19,6 @@ namespace cidrel {
 // The name and digest of an immutable block file in the checkpoint directory. A name is unique
 // across replicas and restarts, and carries no meaning.
 using CheckpointFile = DedupFile;
-
-inline constexpr Position kUnknownIdLossPosition{UINT64_MAX};
 
 // The replicated state after one committed log entry. Any replica can adopt it.
 struct Manifest {
@@ -43,7 +42,8 @@ struct Manifest {
   uint32_t id_loss_count = 0;
   // From a manifest before version 5, until count_earlier_id_loss() has read its runs.
   bool may_have_uncounted_id_loss = false;
-  // No request ID after this position was discarded. Before version 5, that position is unknown.
+  // No request ID after this position was discarded. From before version 5, it is
+  // kUnknownIdLossPosition until a batch with BatchAttributes::has_exact_since has committed.
   Position id_loss_position;
   IdPeriods id_periods;  // The history lacks them. Not before version 5.
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,

@@ -126,5 +126,45 @@ TEST(ExtensionStateTest, NotesAndHoldsAreInvisibleToEachOther) {
   EXPECT_EQ(run_line("LEDGER.CAPTURE f hold 20"), "9 ok 80 0");
 }
 
+class MarkedExtensionPinTest : public ExtensionPinTest {
+ protected:
+  // Like run_line(), as a proxy logs an extension's write from cluster version 3 on.
+  std::string run_marked_line(const std::string& line) {
+    const Bytes canonical = kExtensionMarker + *encode_line(extension_commands_, line);
+    Bytes results;
+    EXPECT_TRUE(extension_executor_.execute(
+        {++index_}, std::make_shared<const Bytes>(encode_values(BatchHeader(), canonical)),
+        &results));
+    return format_results(extension_commands_, results).at(0);
+  }
+
+  const Bytes hold_value_ = encode_values(uint64_t{100}) + "alice";
+};
+
+TEST_F(MarkedExtensionPinTest, ValueThatSpellsAnOpenHoldIsNoHold) {
+  run_line("LEDGER.CREDIT credit alice 100");
+  run_line("LEDGER.HOLD hold alice 100");
+  ASSERT_EQ(run_marked_line("EXTENSION.PIN note " + hold_value_), "3 ok");
+  for (const char* line :
+       {"LEDGER.CAPTURE a note 100 TO bob", "LEDGER.RELEASE b note", "LEDGER.ADJUSTHOLD c note 1",
+        "LEDGER.TRANSACTION d RELEASE note", "LEDGER.GETHOLD note"}) {
+    EXPECT_THAT(run_line(line), testing::StartsWith("hold_not_found")) << line;
+  }
+  EXPECT_EQ(run_line("LEDGER.CAPTURE capture hold 100"), "ok 0 0");
+}
+
+TEST_F(MarkedExtensionPinTest, RetryWithTheMarkerIsTheSameCommand) {
+  ASSERT_EQ(run_line("EXTENSION.PIN note text"), "ok");
+  EXPECT_EQ(run_marked_line("EXTENSION.PIN note text"), "1 ok");
+  EXPECT_EQ(run_marked_line("EXTENSION.PIN note other"), "IDCONFLICT");
+}
+
+TEST_F(MarkedExtensionPinTest, WriteWithoutTheMarkerKeepsItsEffect) {
+  run_line("LEDGER.CREDIT credit alice 100");
+  run_line("LEDGER.HOLD hold alice 100");
+  run_line("EXTENSION.PIN note " + hold_value_);
+  EXPECT_EQ(run_line("LEDGER.CAPTURE capture note 100"), "ok 0 0");
+}
+
 }  // namespace
 }  // namespace cidrel::testing_support

@@ -66,5 +66,37 @@ TEST_F(BootstrapRecordTest, NewOpcodeKeepsTheRecordedKey) {
   EXPECT_THAT(start_replica({kKey}), testing::HasSubstr("request id key fingerprint wrong"));
 }
 
+TEST_F(BootstrapRecordTest, RefusesAChangedRemovedOrReorderedOption) {
+  const ArgumentSpec keep{.name = "keep", .type = ArgumentType::kFlag, .keyword = "KEEP"};
+  const ArgumentSpec force{.name = "force", .type = ArgumentType::kFlag, .keyword = "FORCE"};
+  const auto declare_ttl = [](ArgumentType type, uint32_t version) {
+    return ArgumentSpec{"ttl", type, 0, 64, "TTL", 0, version};
+  };
+  const ArgumentSpec ttl = declare_ttl(ArgumentType::kInteger, 2);
+  ASSERT_EQ(start_replica({kKey, keep, force, ttl}, true), "");
+  for (const std::vector<ArgumentSpec>& arguments : std::vector<std::vector<ArgumentSpec>>{
+           {kKey, keep, force, declare_ttl(ArgumentType::kBytes, 2)},
+           {kKey, force, keep, ttl},
+           {kKey, keep, ttl, force},
+           {kKey, keep, force}}) {
+    EXPECT_THAT(start_replica(arguments), testing::HasSubstr("other arguments of a command"));
+  }
+  EXPECT_EQ(start_replica({kKey, keep, force, ttl}), "");
+}
+
+TEST_F(BootstrapRecordTest, RefusesSwappedOptionsOfOneType) {
+  const ArgumentSpec from{"from", ArgumentType::kBytes, 1, 64, "FROM"};
+  const ArgumentSpec to{"to", ArgumentType::kBytes, 1, 64, "TO"};
+  ASSERT_EQ(start_replica({from, to}, true), "");
+  EXPECT_THAT(start_replica({to, from}), testing::HasSubstr("other arguments of a command"));
+  EXPECT_EQ(start_replica({from, {"to", ArgumentType::kBytes, 1, 64, "RENAMED"}}), "");
+}
+
+TEST_F(BootstrapRecordTest, AcceptsTheProgramFromBeforeAnOptionOfALaterVersion) {
+  ASSERT_EQ(start_replica({kKey}, true), "");
+  ASSERT_EQ(start_replica({kKey, {"ttl", ArgumentType::kInteger, 0, 64, "TTL", 0, 9}}), "");
+  EXPECT_EQ(start_replica({kKey}), "");
+}
+
 }  // namespace
 }  // namespace cidrel

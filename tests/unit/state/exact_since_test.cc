@@ -1,0 +1,58 @@
+// SINCE in batches with BatchAttributes::has_exact_since.
+
+#include <gmock/gmock.h>
+
+#include "unit/state/ledger_executor.h"
+
+namespace cidrel::testing_support {
+namespace {
+
+class ExactSinceTest : public testing::Test, protected LedgerExecutor {
+ protected:
+  std::string execute_exact_line(const std::string& line) {
+    return execute_payload(build_payload(commands, {line}, {.known_position = get_tail()}, false,
+                                         {.has_exact_since = true}))
+        .at(0);
+  }
+  void append_entries(int count) {
+    for (; count > 0; --count) execute_line(fmt::format("LOG.APPEND r{} x", get_tail() + 1));
+  }
+};
+
+TEST_F(ExactSinceTest, SinceBeyondTheTailSettlesNoIdThatMayHaveExpired) {
+  set_retention(3, 100);
+  append_entries(5);
+  EXPECT_EQ(execute_exact_line("REQUEST.CANCEL r1 SINCE 6"), "FORGOTTEN");
+  EXPECT_EQ(execute_exact_line("REQUEST.GET r1 SINCE 9223372036854775807"), "FORGOTTEN");
+  EXPECT_EQ(execute_exact_line("REQUEST.CANCEL r5 SINCE 6"), "5 ok");
+  EXPECT_EQ(execute_exact_line("REQUEST.CANCEL unsent SINCE 5"), "6 cancelled");
+  EXPECT_EQ(execute_line("REQUEST.CANCEL r1 SINCE 100"), "7 cancelled");
+}
+
+TEST_F(ExactSinceTest, SinceBeyondTheTailSettlesAnIdIfNoneIsForgotten) {
+  append_entries(5);
+  EXPECT_EQ(execute_exact_line("REQUEST.CANCEL unsent SINCE 100"), "6 cancelled");
+}
+
+TEST_F(ExactSinceTest, FirstBatchBoundsAnUnknownLossOfIds) {
+  executor.set_id_loss_position(kUnknownIdLossPosition);
+  append_entries(2);
+  const LogIndex index_before_bound = get_executed_index();
+  execute_exact_line("LOG.TAIL");
+  executor.roll_back(index_before_bound);
+  append_entries(1);
+  EXPECT_EQ(execute_line("REQUEST.GET unsent SINCE 2"), "FORGOTTEN");
+
+  execute_exact_line("LOG.APPEND r4 x");
+  append_entries(2);
+  EXPECT_EQ(execute_exact_line("REQUEST.GET unsent SINCE 2"), "FORGOTTEN");
+  EXPECT_EQ(execute_exact_line("LOG.INFO"), "6 1 0 4");
+  EXPECT_EQ(execute_exact_line("REQUEST.CANCEL unsent SINCE 3"), "7 cancelled");
+  executor.commit(index_before_bound, *this);
+  EXPECT_EQ(executor.get_id_loss_position(), kUnknownIdLossPosition);
+  executor.commit(get_executed_index(), *this);
+  EXPECT_EQ(executor.get_id_loss_position(), Position{3});
+}
+
+}  // namespace
+}  // namespace cidrel::testing_support
