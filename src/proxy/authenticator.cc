@@ -56,7 +56,7 @@ void Authenticator::replace_users(const std::vector<UserConfig>& users) {
 
 std::string Authenticator::get_attempted_user(ConnectionId connection) const {
   const auto attempt = attempts_.find(connection);
-  return attempt == attempts_.end() ? "" : attempt->second.credentials.first.name;
+  return attempt == attempts_.end() ? "" : attempt->second.user_name;
 }
 
 std::shared_ptr<const User> Authenticator::find_verified_user(ByteView name,
@@ -91,7 +91,8 @@ std::shared_ptr<const User> Authenticator::look_up_password(ByteView name, ByteV
 void Authenticator::start_attempt(ConnectionId connection, ByteView name, ByteView password,
                                   ByteView host) {
   const AttemptQueueId queue_id{std::string(users_.contains(name) ? name : "")};
-  add_attempt(connection, {queue_id, compute_digest(name, password)}, password, std::string(host));
+  add_attempt(connection, {queue_id, compute_digest(name, password)}, password, std::string(host),
+              std::string(name.substr(0, kMaxAuditedNameBytes)));
   verify_next_attempt();
 }
 
@@ -101,13 +102,14 @@ void Authenticator::demote_attempt(ConnectionId connection) {
   Credentials credentials = attempt->second.credentials;
   const Bytes password = groups_.at(credentials).password;
   const std::string host = groups_.at(credentials).host;
+  std::string user_name = std::move(attempt->second.user_name);
   cancel_attempt(connection);
   credentials.first.is_demoted = true;
-  add_attempt(connection, credentials, password, host);
+  add_attempt(connection, credentials, password, host, std::move(user_name));
 }
 
 void Authenticator::add_attempt(ConnectionId connection, const Credentials& credentials,
-                                ByteView password, const std::string& host) {
+                                ByteView password, const std::string& host, std::string user_name) {
   AttemptGroup& group = groups_[credentials];
   const bool is_new = group.connections.empty();
   const uint64_t round = compute_round(credentials.first, host);
@@ -119,13 +121,14 @@ void Authenticator::add_attempt(ConnectionId connection, const Credentials& cred
     enqueue_group(credentials, group, round);
   }
   attempts_[connection] = {credentials,
-                           group.connections.insert(group.connections.end(), connection)};
+                           group.connections.insert(group.connections.end(), connection),
+                           std::move(user_name)};
 }
 
 void Authenticator::cancel_attempt(ConnectionId connection) {
   const auto node = attempts_.extract(connection);
   if (!node) return;
-  const auto& [credentials, group_entry] = node.mapped();
+  const auto& [credentials, group_entry, user_name] = node.mapped();
   AttemptGroup& group = groups_.at(credentials);
   group.connections.erase(group_entry);
   if (!group.connections.empty()) return;

@@ -17,6 +17,8 @@
 
 namespace cidrel {
 
+inline constexpr size_t kMaxAuditedNameBytes = 128;
+
 // Shared by the connections that authenticated as this user, so that a reload reaches them all.
 struct User {
   UserConfig config;
@@ -63,7 +65,7 @@ class Authenticator {
   // The client has closed or half-closed. All such attempts of a name share one turn.
   void demote_attempt(ConnectionId connection);
   void cancel_attempt(ConnectionId connection);
-  // Empty for an unknown user, or without an attempt.
+  // The name as the client sent it, up to kMaxAuditedNameBytes, or empty without an attempt.
   std::string get_attempted_user(ConnectionId connection) const;
 
  private:
@@ -82,10 +84,11 @@ class Authenticator {
   struct Attempt {
     Credentials credentials;
     std::list<ConnectionId>::iterator group_entry;
+    std::string user_name;
   };
 
   void add_attempt(ConnectionId connection, const Credentials& credentials, ByteView password,
-                   const std::string& host);
+                   const std::string& host, std::string user_name);
   // Follows the next round by the number of groups that `host` has in the queue.
   uint64_t compute_round(const AttemptQueueId& queue_id, const std::string& host) const;
   void enqueue_group(const Credentials& credentials, AttemptGroup& group, uint64_t round);

@@ -58,8 +58,27 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
       tail_handler_(std::move(tail_handler)),
       stream_id_increment_(options.stream_id_increment),
       last_stream_id_(first_stream_id),
-      empty_batch_({.program = options.logged_program}),
-      builder_(empty_batch_) {}
+      logged_program_(options.logged_program),
+      // The largest attributes, so that every admitted command fits a batch of any version.
+      empty_batch_({.program = logged_program_, .has_exact_since = true}),
+      builder_({.program = logged_program_}) {}
+
+void Batcher::set_cluster_version(uint32_t version) {
+  const bool has_exact_since = version >= kExactSinceClusterVersion;
+  builder_ = BatchBuilder({.program = logged_program_, .has_exact_since = has_exact_since});
+  for (const CommandSpec& spec : commands_.get_commands()) {
+    marked_opcodes_[spec.opcode] =
+        has_exact_since && commands_.get_state_machine().is_extension_write(spec);
+  }
+}
+
+void Batcher::repeat_tail_request(MonotonicTime now, Request& request) {
+  request.bytes = encode_values(kLogTailOpcode);
+  request.was_requeued = false;
+  request.is_in_stream = false;
+  request.had_earlier_window = false;
+  enqueue_request(now, request);
+}
 
 void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   request.state = Request::State::kQueued;
@@ -204,7 +223,11 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
     if (request.is_new_id)
       builder_.add_new_id_proof({.superseded_position = request.superseded_position});
-    builder_.add_command(*request.spec, request.bytes);
+    if (marked_opcodes_[request.spec->opcode]) [[unlikely]] {
+      builder_.add_command(*request.spec, kExtensionMarker + request.bytes);
+    } else {
+      builder_.add_command(*request.spec, request.bytes);
+    }
     if (request.spec->has_request_id() && !request.is_new_id) builder_.mark_deferrable();
     connection.stream.submitted_end_sequence = sequence + 1;
     if (request.was_requeued) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <functional>
 #include <unordered_map>
@@ -44,6 +45,8 @@ class Batcher : private CommitListener {
 
   // `request` belongs to a connection, and has its `spec` and canonical `bytes`.
   void enqueue_request(MonotonicTime now, Request& request);
+  // Orders the committed LOG.TAIL of a connection's `log_read` again, as a new command.
+  void repeat_tail_request(MonotonicTime now, Request& request);
   void detach_connection(Connection& connection);
 
   // Sets the time of the commits that the submitter reports next.
@@ -55,6 +58,8 @@ class Batcher : private CommitListener {
   uint64_t get_commit_count(CommitPath path) const {
     return commit_counts_[static_cast<size_t>(path)];
   }
+  // Selects the attributes of later batches.
+  void set_cluster_version(uint32_t version);
   const BatchBuilder& get_empty_batch() const { return empty_batch_; }
   void report_metrics(MetricSink& sink) const;
 
@@ -142,10 +147,12 @@ class Batcher : private CommitListener {
   MonotonicTime refusal_end_time_;
   const uint64_t stream_id_increment_;
   uint64_t last_stream_id_;
+  const ProgramFingerprint logged_program_;
   const BatchBuilder empty_batch_;
   BatchHeader header_;  // Of the batch being built.
   BatchTrailer trailer_;
   BatchBuilder builder_;
+  std::bitset<256> marked_opcodes_;  // Their commands get kExtensionMarker.
   std::vector<ByteView> encoded_replies_;
   DecodedReply reply_;
 

@@ -84,11 +84,7 @@ size_t CommandDispatcher::dispatch_commands(MonotonicTime now, Connection& conne
 
 Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connection,
                                            bool is_inline, RespWriter& writer) {
-  if (is_inline && (arguments_.empty() || matches_keyword(arguments_[0], "PING"))) {
-    // A health check has no credentials.
-    if (!arguments_.empty()) writer.write_simple_string("PONG");
-    return {};
-  }
+  if (is_inline && arguments_.empty()) return {};
   if (arguments_.empty()) return make_error("empty command: the array has no elements");
   // Clients send MULTI, the commands and EXEC at once, and take an error to mean that none ran.
   if (connection.is_in_transaction &&
@@ -105,17 +101,20 @@ Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connec
     return queue_request(now, connection, *spec, std::span(arguments_).subspan(1), writer);
   }
   if (const auto command = catalog_.find_local_command(arguments_[0])) {
-    return dispatch_local_command(now, connection, *command, writer);
+    return dispatch_local_command(now, connection, *command, is_inline, writer);
   }
   return make_error("unknown command {}", quote_client_text(arguments_[0]));
 }
 
 Status CommandDispatcher::dispatch_local_command(MonotonicTime now, Connection& connection,
-                                                 LocalCommand command, RespWriter& writer) {
+                                                 LocalCommand command, bool is_inline,
+                                                 RespWriter& writer) {
   const CommandDescription& description = catalog_.get_description(command);
   // A user that was revoked after MULTI must be able to end it, since AUTH is refused until then.
+  // A health check has no credentials.
   const bool is_public = command == LocalCommand::kAuth || command == LocalCommand::kHello ||
-                         command == LocalCommand::kQuit || connection.is_in_transaction;
+                         command == LocalCommand::kQuit || connection.is_in_transaction ||
+                         (command == LocalCommand::kPing && is_inline);
   if (!is_public &&
       !connection_commands_.authorize(connection, UserRole::kRead, description.name, writer)) {
     return {};

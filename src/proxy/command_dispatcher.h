@@ -29,7 +29,7 @@ class CommandDispatcher {
   Status dispatch_command(MonotonicTime now, Connection& connection, bool is_inline,
                           RespWriter& writer);
   Status dispatch_local_command(MonotonicTime now, Connection& connection, LocalCommand command,
-                                RespWriter& writer);
+                                bool is_inline, RespWriter& writer);
   Status queue_request(MonotonicTime now, Connection& connection, const CommandSpec& spec,
                        std::span<const ByteView> words, RespWriter& writer);
   // Returns false, after writing an error, if `canonical` needs a newer execution version.

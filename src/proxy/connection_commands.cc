@@ -30,8 +30,7 @@ void audit_command(const Connection& connection, std::string_view command_name,
 }
 
 void audit_login(const Connection& connection, ByteView user_name, std::string_view outcome) {
-  constexpr size_t kMaxNameBytes = 128;
-  log_audit_event({"audit_login", outcome, std::string(user_name.substr(0, kMaxNameBytes)),
+  log_audit_event({"audit_login", outcome, std::string(user_name.substr(0, kMaxAuditedNameBytes)),
                    connection.peer_address, "AUTH"});
 }
 
@@ -288,12 +287,13 @@ void ConnectionCommands::write_info(RespWriter& writer) const {
   // send writes to a `role` of master.
   writer.write_bulk_string(fmt::format(
       "# Server\r\ncidrel_version:{}\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\n"
-      "node_name:{}\r\ncluster_id:{}\r\nlog_id:{}\r\nloading:0\r\nready:{:d}\r\n\r\n"
+      "node_name:{}\r\ncluster_id:{}\r\nlog_id:{}\r\nloading:0\r\nready:{:d}\r\n"
+      "server_time_usec:{}\r\n\r\n"
       "# Clients\r\nconnected_clients:{}\r\n\r\n"
       "# Replication\r\nrole:master\r\n\r\n"
       "# Stats\r\nfast_commits:{}\r\nslow_commits:{}\r\n",
       CIDREL_VERSION, identity_.name, identity_.cluster_id, status.log_id, status.is_ready,
-      status.connection_count, status.fast_commits, status.slow_commits));
+      status.wall_time_us, status.connection_count, status.fast_commits, status.slow_commits));
 }
 
 }  // namespace cidrel

@@ -28,6 +28,8 @@ constexpr size_t kAttemptsPerLaggingSource = 6;
 // A download from the archive is polled often at first.
 constexpr size_t kPromptLoadingAttempts = 20;
 constexpr size_t kPromptLoadingDoublings = 5;
+// Each replica has been asked by then, and about 25 ms have passed.
+constexpr size_t kMaxSharedFeedAttempts = 8;
 constexpr size_t kMaxActiveFetchCount = 6;
 // A fetch of this age has stalled if its replica does not answer probes either.
 constexpr Duration kStalledFetchAge = 50ms;
@@ -71,12 +73,13 @@ constexpr std::string_view kEmptyArray = "*0\r\n";
 
 LogReader::LogReader(const ProxyOptions& options, const CommandTable& commands,
                      ConnectionTable& connections, PeerRpcClient& rpc_client,
-                     TaskRunnerFactory& runner_factory)
+                     TaskRunnerFactory& runner_factory, TailRequester tail_requester)
     : options_(options),
       commands_(commands),
       connections_(connections),
       rpc_client_(rpc_client),
-      runner_factory_(runner_factory) {}
+      runner_factory_(runner_factory),
+      tail_requester_(std::move(tail_requester)) {}
 
 Status LogReader::prepare_read(Connection& connection, std::span<const ByteView> words) {
   Read read{.connection = &connection, .range = {.format = connection.format}};
@@ -158,6 +161,7 @@ void LogReader::drop_cached_pages() {
   for (const GroupPointer& group : std::exchange(prefetches_, {})) group->is_prefetch = false;
   open_groups_.clear();
   feeds_.clear();
+  first_local_position_ = {};
 }
 
 void LogReader::unblock_read(ClientId client_id, Read& read) {
@@ -178,13 +182,13 @@ MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   expire_feeds(now);
   expire_reads(now);
   const Position known_position = submitter.get_known_position();
-  // Without a quorum the known position is stale, so the absence of an entry is no answer.
+  // Without a quorum the LOG.TAIL at the end of a BLOCK would be refused.
   const bool has_quorum = !has_blocked_readers() || submitter.has_quorum();
   if (has_quorum) last_quorum_time_ = now;
   const MonotonicTime quorum_deadline = last_quorum_time_ + options_.request_timeout;
-  wake_readers(now, known_position, has_quorum);
+  const bool has_requested_tail = wake_readers(now, known_position, has_quorum);
   if (now >= quorum_deadline) fail_blocked_readers();
-  if (!answered_groups_.empty() ||
+  if (has_requested_tail || !answered_groups_.empty() ||
       (!blocked_positions_.empty() && blocked_positions_.begin()->first <= known_position)) {
     return now;  // Readers that wake together also fetch together.
   }
@@ -199,10 +203,11 @@ MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   return fetched_groups_.empty() ? next_time : now;
 }
 
-void LogReader::wake_readers(MonotonicTime now, Position known_position, bool has_quorum) {
+bool LogReader::wake_readers(MonotonicTime now, Position known_position, bool has_quorum) {
+  bool has_requested_tail = false;
   for (size_t count = 0; count < kMaxReadersPerPoll && !blocked_positions_.empty(); ++count) {
     const bool has_entry = blocked_positions_.begin()->first <= known_position;
-    if (!has_entry && (!has_quorum || block_end_times_.begin()->first > now)) return;
+    if (!has_entry && (!has_quorum || block_end_times_.begin()->first > now)) break;
     const ClientId client_id =
         has_entry ? blocked_positions_.begin()->second : block_end_times_.begin()->second;
     Read& read = reads_.at(client_id);
@@ -212,9 +217,13 @@ void LogReader::wake_readers(MonotonicTime now, Position known_position, bool ha
       read.tail = known_position;
       if (!join_feed(now, client_id, read)) join_group(now, client_id, read);
     } else {
-      finish_read(client_id, make_reply_without_entries(kEmptyArray));
+      // The known position may be stale, so only the log can confirm that the entry is absent.
+      read.block_duration = 0ns;
+      tail_requester_(*read.connection);
+      has_requested_tail = true;
     }
   }
+  return has_requested_tail;
 }
 
 void LogReader::fail_blocked_readers() {
@@ -576,6 +585,10 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
                                                    group->range.from, fetch.get_archive_failure()));
   } else {
     group->failure = fetch.get_failure();
+    if (group->is_feed && (is_loading || (attempt_count >= kMaxSharedFeedAttempts &&
+                                          group->outcome != LogFetch::Outcome::kLagging))) {
+      release_feed_readers(now, group);
+    }
     const size_t doublings =
         std::min(attempt_count - 1, is_loading && attempt_count < kPromptLoadingAttempts
                                         ? kPromptLoadingDoublings

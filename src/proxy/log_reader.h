@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 #include <span>
@@ -19,11 +20,16 @@ namespace cidrel {
 // and encode, and none of them ever waits for a commit. For a consumer that is catching up, they
 // fetch its next pages in parallel. A fetch can block for seconds, so no timeout waits for one.
 //
-// Consumers at the tail share a feed: one sequence of fetches, whose entries are encoded once.
+// Consumers at the tail share a feed: one sequence of fetches, whose entries are encoded once. A
+// consumer that is ahead of a lagging feed begins another one.
 class LogReader {
  public:
+  // Orders the LOG.TAIL of the connection's `log_read` again, which leads to handle_tail().
+  using TailRequester = std::function<void(Connection&)>;
+
   LogReader(const ProxyOptions& options, const CommandTable& commands, ConnectionTable& connections,
-            PeerRpcClient& rpc_client, TaskRunnerFactory& runner_factory);
+            PeerRpcClient& rpc_client, TaskRunnerFactory& runner_factory,
+            TailRequester tail_requester);
 
   // Parses the `words` after the command's name. Unless it fails, the caller then orders a LOG.TAIL
   // as `connection.log_read`.
@@ -99,9 +105,11 @@ class LogReader {
     GroupPointer group;  // It fetches the next entries.
     MonotonicTime next_fetch_time;
     MonotonicTime last_use_time;
+    // Until then, it lacks only recent entries, so readers that are ahead of it wait for it.
+    MonotonicTime live_end_time = MonotonicTime::min();
   };
-  // The key has LogReadRange::has_time.
-  using FeedMap = std::map<std::pair<bool, RespFormat>, Feed>;
+  // The key has LogReadRange::has_time. Among equal keys, a later feed began at a later position.
+  using FeedMap = std::multimap<std::pair<bool, RespFormat>, Feed>;
   struct Worker {
     bool is_busy = false;
     GroupPointer group;  // Null while idle, and once the running fetch has been abandoned.
@@ -112,17 +120,23 @@ class LogReader {
   };
 
   void unblock_read(ClientId client_id, Read& read);
-  void wake_readers(MonotonicTime now, Position known_position, bool has_quorum);
+  // Returns whether it has requested a LOG.TAIL.
+  bool wake_readers(MonotonicTime now, Position known_position, bool has_quorum);
   void fail_blocked_readers();
   void expire_reads(MonotonicTime now);
   uint64_t choose_page_bytes(const Group& group) const;
   void set_page_limit(Position from, uint64_t max_bytes);
   void advance_page_limit(MonotonicTime now, const Group& group);
-  FeedMap::iterator find_feed(const LogReadRange& range);
+  FeedMap::iterator find_feed(const GroupPointer& group);
+  // Returns the feed that serves `read`, which may be a new one, or null.
+  Feed* choose_feed(MonotonicTime now, const Read& read);
+  uint64_t choose_feed_reply_bytes(MonotonicTime now);
   // Answers the read, or adds it to the feed's group. Returns false if it needs its own group.
   bool join_feed(MonotonicTime now, ClientId client_id, Read& read);
   void replace_feed_group(const GroupPointer& group, const GroupPointer& replacement);
   void extend_feed(const GroupPointer& group);
+  // Gives their own groups to the readers of a feed's `group` that begin at another position.
+  void release_feed_readers(MonotonicTime now, const GroupPointer& group);
   void expire_feeds(MonotonicTime now);
   void add_reader(const GroupPointer& group, ClientId client_id, Read& read);
   void join_group(MonotonicTime now, ClientId client_id, Read& read);
@@ -158,10 +172,13 @@ class LogReader {
   ConnectionTable& connections_;
   PeerRpcClient& rpc_client_;
   TaskRunnerFactory& runner_factory_;
+  TailRequester tail_requester_;
 
   std::map<ClientId, Read> reads_;
   std::map<ClientId, Consumer> consumers_;
   FeedMap feeds_;
+  size_t peak_read_count_ = 0;  // The highest size of `reads_`, until the next time.
+  MonotonicTime peak_expiry_time_;
   std::set<std::pair<Position, ClientId>> blocked_positions_;
   std::set<std::pair<MonotonicTime, ClientId>> block_end_times_;
   std::set<std::pair<MonotonicTime, ClientId>> timeout_times_;

@@ -1,5 +1,7 @@
 // The part of LogReader that serves consumers at the tail of the log (journal/live-feed.md).
 
+#include <algorithm>
+
 #include "base/coverage.h"
 #include "history/types/history_read.h"
 #include "proxy/log_reader.h"
@@ -12,42 +14,72 @@ namespace {
 constexpr Duration kFeedIntervalPerReader = 500us;
 constexpr Duration kMaxFeedInterval = 5ms;
 constexpr Duration kFeedIdleTimeout = 1s;
+// A feed is live for this long after the start of a fetch that has reached the tail.
+constexpr Duration kLivePeriod = 50ms;
+// A reader waits for any other feed only across its own distance from the tail, divided by this.
+constexpr uint64_t kMaxGapDivisor = 16;
+constexpr ptrdiff_t kMaxFeedsPerFormat = 4;
 // All feeds together cache `proxy.max_client_buffer_bytes` divided by this. The replies of one
 // round are charged as much.
 constexpr size_t kFeedMemoryDivisor = 8;
 
 }  // namespace
 
-LogReader::FeedMap::iterator LogReader::find_feed(const LogReadRange& range) {
-  return feeds_.find({range.has_time, range.format});
+LogReader::FeedMap::iterator LogReader::find_feed(const GroupPointer& group) {
+  return std::ranges::find_if(feeds_,
+                              [&](const auto& entry) { return entry.second.group == group; });
+}
+
+LogReader::Feed* LogReader::choose_feed(MonotonicTime now, const Read& read) {
+  const LogReadRange& range = read.range;
+  const FeedMap::key_type key{range.has_time, range.format};
+  const auto [begin, end] = feeds_.equal_range(key);
+  const uint64_t lag = read.tail - range.from;
+  bool is_ahead_of_all = true;
+  for (auto entry = end; entry != begin;) {
+    Feed& feed = (--entry)->second;
+    const Position next_position = feed.entries.get_next_position();
+    // The reader would wait for entries that it has not asked for.
+    const uint64_t max_gap = now < feed.live_end_time ? kMaxEntryCount : lag / kMaxGapDivisor;
+    if (range.from < feed.entries.get_first_position()) {
+      is_ahead_of_all = false;
+    } else if (range.from <= next_position + std::min<uint64_t>(max_gap, kMaxEntryCount)) {
+      return &feed;
+    }
+  }
+  // Prefetching serves a consumer that is catching up.
+  const uint32_t max_lag = consumers_.size() == 1 ? range.count : kMaxEntryCount;
+  if (!is_ahead_of_all || lag >= max_lag || range.from < first_local_position_ ||
+      std::distance(begin, end) >= kMaxFeedsPerFormat) {
+    return nullptr;
+  }
+  return &feeds_.emplace(key, Feed{EncodedEntries(range.from)})->second;
+}
+
+// Idle connections that have once read the log do not count.
+uint64_t LogReader::choose_feed_reply_bytes(MonotonicTime now) {
+  if (reads_.size() >= peak_read_count_ || now >= peak_expiry_time_) {
+    peak_read_count_ = reads_.size();
+    peak_expiry_time_ = now + kFeedIdleTimeout;
+  }
+  if (connections_.is_buffer_memory_low()) return kMinPageBytes;
+  return std::clamp<uint64_t>(
+      options_.max_client_buffer_bytes / kFeedMemoryDivisor / peak_read_count_, kMinPageBytes,
+      kMaxHistoryPageBytes);
 }
 
 bool LogReader::join_feed(MonotonicTime now, ClientId client_id, Read& read) {
   const LogReadRange range = read.range;
-  if (!read.may_use_feed) return false;
-  auto entry = find_feed(range);
-  if (entry == feeds_.end()) {
-    // Prefetching serves a consumer that is catching up.
-    const uint32_t max_lag = consumers_.size() == 1 ? range.count : kMaxEntryCount;
-    if (read.tail - range.from >= max_lag || range.from < first_local_position_) return false;
-    entry =
-        feeds_.try_emplace({range.has_time, range.format}, Feed{EncodedEntries(range.from)}).first;
-  }
-  Feed& feed = entry->second;
+  Feed* const chosen_feed = read.may_use_feed ? choose_feed(now, read) : nullptr;
+  if (chosen_feed == nullptr) return false;
+  Feed& feed = *chosen_feed;
   const Position next_position = feed.entries.get_next_position();
-  if (range.from < feed.entries.get_first_position() || range.from > next_position + kMaxEntryCount)
-    return false;
   feed.last_use_time = now;
 
   if (std::min(read.tail, range.from + (range.count - 1)) < next_position) {
     CIDREL_PROBE("proxy.log_read_from_feed");
-    const uint64_t max_bytes =
-        connections_.is_buffer_memory_low()
-            ? kMinPageBytes
-            : std::clamp<uint64_t>(
-                  options_.max_client_buffer_bytes / kFeedMemoryDivisor / consumers_.size(),
-                  kMinPageBytes, kMaxHistoryPageBytes);
-    finish_read(client_id, feed.entries.build_reply(range.from, range.count, max_bytes));
+    finish_read(client_id,
+                feed.entries.build_reply(range.from, range.count, choose_feed_reply_bytes(now)));
     return true;
   }
   // A group without readers may have been dropped.
@@ -62,13 +94,12 @@ bool LogReader::join_feed(MonotonicTime now, ClientId client_id, Read& read) {
 }
 
 void LogReader::replace_feed_group(const GroupPointer& group, const GroupPointer& replacement) {
-  const auto entry = find_feed(group->range);
-  if (entry != feeds_.end() && entry->second.group == group) entry->second.group = replacement;
+  if (const auto entry = find_feed(group); entry != feeds_.end()) entry->second.group = replacement;
 }
 
 void LogReader::extend_feed(const GroupPointer& group) {
-  const auto entry = find_feed(group->range);
-  if (entry == feeds_.end() || entry->second.group != group) return;
+  const auto entry = find_feed(group);
+  if (entry == feeds_.end()) return;
   if (group->outcome != LogFetch::Outcome::kComplete) {
     feeds_.erase(entry);
     return;
@@ -80,8 +111,22 @@ void LogReader::extend_feed(const GroupPointer& group) {
   const bool is_behind = feed.entries.get_next_position() <= group->tail;
   feed.next_fetch_time = group->first_start_time;
   if (!is_behind) {
+    feed.live_end_time = group->first_start_time + kLivePeriod;
     feed.next_fetch_time +=
         std::min(kMaxFeedInterval, std::ssize(group->readers) * kFeedIntervalPerReader);
+  }
+}
+
+void LogReader::release_feed_readers(MonotonicTime now, const GroupPointer& group) {
+  for (auto reader = group->readers.begin(); reader != group->readers.end();) {
+    const ClientId client_id = *reader;
+    Read& read = reads_.at(client_id);
+    if (read.range.from == group->range.from) {
+      ++reader;
+      continue;
+    }
+    reader = group->readers.erase(reader);
+    join_group(now, client_id, read);
   }
 }
 

@@ -54,12 +54,16 @@ class ProxyCore::Implementation {
         submitter(identity.replica_count, identity.incarnation, protocol_options, router,
                   batcher.get_commit_listener(), now),
         log_rpc_client(router),
-        log_reader(options, commands, connections, log_rpc_client, runner_factory),
+        log_reader(options, commands, connections, log_rpc_client, runner_factory,
+                   [this](Connection& connection) {
+                     batcher.repeat_tail_request(current_time, *connection.log_read);
+                   }),
         authenticator(runner_factory, std::bind_front(&Implementation::end_password_check, this)),
         connection_commands(identity, catalog, connections, authenticator, batcher.get_slow_log(),
                             [this] { return get_status(); }),
         dispatcher(commands, catalog, connections, connection_commands, batcher, log_reader),
-        current_time(now.monotonic) {}
+        current_time(now.monotonic),
+        clock_offset(now.local.time_since_epoch() - now.monotonic.time_since_epoch()) {}
 
   void process_input(MonotonicTime now, Connection& connection, ByteView input) {
     set_time(now);
@@ -113,6 +117,7 @@ class ProxyCore::Implementation {
 
   MonotonicTime poll(ClockReading now) {
     set_time(now.monotonic);
+    clock_offset = now.local.time_since_epoch() - now.monotonic.time_since_epoch();
     for (size_t count = 0; count < kMaxResumptionsPerPoll; ++count) {
       Connection* connection = connections.take_resumable_connection();
       if (connection == nullptr) break;
@@ -147,7 +152,8 @@ class ProxyCore::Implementation {
             .is_ready = is_ready,
             .reason = is_ready      ? ""
                       : is_draining ? "the proxy is shutting down"
-                                    : submitter.describe_unavailability()};
+                                    : submitter.describe_unavailability(),
+            .wall_time_us = (current_time.time_since_epoch() + clock_offset) / 1us};
   }
 
   const Duration request_timeout;
@@ -164,6 +170,7 @@ class ProxyCore::Implementation {
   ConnectionCommands connection_commands;
   CommandDispatcher dispatcher;
   MonotonicTime current_time;
+  Duration clock_offset;  // The wall time minus the monotonic time.
   bool is_draining = false;
 
  private:
@@ -299,6 +306,7 @@ void ProxyCore::set_membership(ClockReading now, const Membership& membership,
   implementation_->router.set_learner_route(uses_learner ? learner->slot : kMaxMembers);
   implementation_->log_reader.set_uses_learner(uses_learner);
   implementation_->dispatcher.set_execution_version(membership.versions.execution);
+  implementation_->batcher.set_cluster_version(membership.versions.cluster);
   implementation_->router.set_routes(membership.list_voter_slots());
   publish_replica_names(membership, membership.list_voter_slots());
   implementation_->submitter.enter_generation(now, membership.get_voter_count());

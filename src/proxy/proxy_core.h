@@ -35,7 +35,8 @@ struct ProxyStatus {
   uint64_t connection_count = 0;
   std::string log_id;  // Empty until a majority of replicas has answered.
   bool is_ready = false;
-  std::string reason;  // Why the proxy is not ready, or empty.
+  std::string reason;        // Why the proxy is not ready, or empty.
+  int64_t wall_time_us = 0;  // Since the Unix epoch.
 };
 
 // A proxy without I/O: RESP bytes and replicas' messages in, RESP bytes and messages out.

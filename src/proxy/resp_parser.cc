@@ -8,14 +8,9 @@
 namespace cidrel {
 namespace {
 
-struct InlineCommand {
-  std::string_view name;
-  bool has_arguments;
-};
 // Those of load balancers' health checks. Any other line, such as an HTTP request's first, ends the
 // connection.
-constexpr std::array<InlineCommand, 4> kInlineCommands{
-    {{"PING", false}, {"INFO", true}, {"AUTH", true}, {"QUIT", false}}};
+constexpr std::array<std::string_view, 4> kInlineCommands{"PING", "INFO", "AUTH", "QUIT"};
 constexpr size_t kMaxInlineBytes = 512;
 constexpr size_t kMinBulkStringBytes = sizeof("$0\r\n\r\n") - 1;
 constexpr size_t kMaxLengthDigits = 18;
@@ -55,10 +50,9 @@ Error make_size_error(uint64_t size) {
 bool is_inline_command(ByteView line, bool is_complete) {
   const ByteView name = line.substr(0, line.find(' '));
   const bool has_arguments = name.size() < line.size();
-  return std::ranges::any_of(kInlineCommands, [&](const InlineCommand& command) {
-    const size_t name_size = is_complete || has_arguments ? command.name.size() : name.size();
-    return matches_keyword(name, command.name.substr(0, name_size)) &&
-           (command.has_arguments || !has_arguments);
+  return std::ranges::any_of(kInlineCommands, [&](std::string_view command) {
+    const size_t name_size = is_complete || has_arguments ? command.size() : name.size();
+    return matches_keyword(name, command.substr(0, name_size));
   });
 }
 

@@ -36,7 +36,7 @@ def client(shared_cluster):
 
 
 @pytest.mark.parametrize("data", [
-    b"GET / HTTP/1.1\r\n\r\n", b"LOG.TAIL\r\n", b"PING x\r\n", b"\x16\x03\x01", b"*x\r\n",
+    b"GET / HTTP/1.1\r\n\r\n", b"LOG.TAIL\r\n", b"PINGS x\r\n", b"\x16\x03\x01", b"*x\r\n",
     b"*1\r\n:1\r\n", b"*1\r\n$-1\r\n", b"*1\r\n$1\r\nab\r\n", b"*1\r\n*1\r\n", b"*" + b"0" * 99,
     b"*999999999\r\n", b"*2\r\n$4\r\nECHO\r\n$1048577\r\n",
     pytest.param(encode_command("LOG.APPEND", "id", "x" * (8 * MIB)), id="whole-8-MiB"),
@@ -52,6 +52,14 @@ def test_broken_framing_gets_err_after_earlier_replies_and_a_close(shared_cluste
 def test_inline_ping(client):
     client.send_bytes(b"PING\r\nping\n")
     assert [client.read_reply(), client.read_reply()] == ["PONG", "PONG"]
+
+
+def test_inline_ping_takes_a_message_and_obeys_multi(client):
+    client.send_bytes(b"PING \r\nPING probe\r\n")
+    assert [client.read_reply(), client.read_reply()] == ["PONG", b"probe"]
+    client.send_bytes(encode_command("MULTI") + b"PING\r\n")
+    client.read_reply()
+    assert "refused after MULTI" in str(client.read_reply())
 
 
 def test_command_that_arrives_byte_by_byte_delays_no_other(shared_cluster, client):

@@ -161,5 +161,12 @@ TEST(ClientSecurityTest, AddressBeyondLoopbackNeedsEachProtectionOrItsWaiver) {
             "");
 }
 
+TEST_F(AuthenticatorTest, AttemptKeepsTheNameOfAnUnknownUser) {
+  authenticator_.start_attempt({0}, "mallory", "wrong");
+  EXPECT_EQ(authenticator_.get_attempted_user({0}), "mallory");
+  authenticator_.demote_attempt({0});
+  EXPECT_EQ(authenticator_.get_attempted_user({0}), "mallory");
+}
+
 }  // namespace
 }  // namespace cidrel

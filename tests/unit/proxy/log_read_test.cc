@@ -151,6 +151,13 @@ TEST_F(LogReadTest, BlockOutlastsAShortLossOfTheQuorum) {
   EXPECT_EQ(receive_bytes(reader_, 1s), "*0\r\n");
 }
 
+TEST_F(LogReadTest, BlockThatEndsJustAfterAPartitionIsNotEmpty) {
+  send_command(reader_, {"LOG.READ", "6", "1", "BLOCK", "500"});
+  scheduler_.run_for(100ms);
+  is_proxy_connected_ = false;
+  EXPECT_THAT(receive_bytes(reader_, options_.request_timeout + 1s), StartsWith("-TIMEOUT"));
+}
+
 TEST_F(LogReadTest, IsTrimmedAtAProxyThatRelays) {
   update_applications([](auto& application) { application.oldest_position = {5}; });
   silent_replicas_ = unlinked_replicas_ = get_mask(0);
@@ -451,6 +458,28 @@ TEST_F(LiveFeedTest, DoesNotWaitForSlowReadsOfOlderEntries) {
   scheduler_.run_for(20ms);
   send_command(reader_, {"LOG.READ", "5000", "1"});
   EXPECT_EQ(receive_bytes(reader_, 20ms), format_entries(5000, 5000));
+}
+
+TEST_F(LiveFeedTest, ConsumerAtTheTailDoesNotWaitForTheBacklogOfAnother) {
+  append_entries(4995);
+  send_command(reader_, {"LOG.READ", "5000", "1"});
+  ASSERT_EQ(receive_bytes(reader_), format_entries(5000, 5000));
+  transfer_time_per_byte_ = 20us;  // The backlog takes about 2 s.
+  send_command(consumers_[1], {"LOG.READ", "2", "1"});
+  for (int position = 5001; position <= 5003; ++position) {
+    send_command(reader_, {"LOG.READ", std::to_string(position), "1", "BLOCK", "0"});
+    send_command(writer_, {"LOG.APPEND", "id", "x"});
+    ASSERT_EQ(receive_bytes(reader_, 30ms), format_entries(position, position));
+  }
+}
+
+TEST_F(LiveFeedTest, UnreadableEntriesDelayOnlyTheirReaders) {
+  append_entries(4995);
+  update_applications([](auto& application) { application.first_loaded_position = {3}; });
+  continue_consumers();
+  scheduler_.run_for(500ms);
+  for (const auto& [last, id] : consumers_)
+    EXPECT_TRUE(receive_bytes(id, 0s) == (last == 1 ? "" : format_entries(last + 1, 5000))) << last;
 }
 
 TEST_F(LiveFeedTest, ContinuesBesideSilentReplicas) {

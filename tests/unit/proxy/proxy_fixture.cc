@@ -91,6 +91,8 @@ Result<Bytes> RecordingApplication::read_history(ByteView encoded_request) {
   if (!is_history_available) return make_error("the disk is damaged");
   return create_history_read_handler([this](HistoryReadRequest request) {
     if (is_loading) return HistoryPage{.is_loading = true, .oldest_position = kMaxPosition};
+    if (request.from < first_loaded_position)
+      return HistoryPage{.is_loading = true, .oldest_position = first_loaded_position};
     HistoryPage page{.last_position = std::min(visible_position, get_commit_position()),
                      .is_trimmed = request.from < oldest_position,
                      .oldest_position = oldest_position};

@@ -57,7 +57,8 @@ class RecordingApplication : public Application {
   std::optional<Deferral> deferral;  // The reply to the deferrable request ID "old".
   // These affect read_history() and get_oldest_position() only.
   bool is_history_available = true;
-  bool is_loading = false;  // Every entry is archived, and its download has not ended.
+  bool is_loading = false;            // Every entry is archived, and its download has not ended.
+  Position first_loaded_position{1};  // Likewise for the entries before it.
   Position oldest_position{1};
   Position visible_position{UINT64_MAX};
   size_t history_read_count = 0;

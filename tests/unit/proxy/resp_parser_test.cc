@@ -37,15 +37,16 @@ TEST(RespParserTest, AnyFragmentationYieldsTheEncodedCommands) {
 }
 
 TEST(RespParserTest, InlineInputIsOnlyAHealthCheckOrAnEmptyLine) {
-  for (const ByteView line : {"PING\r\n", "ping\n", "\r\n", "\n", "INFO replication\r\n", "info\n",
-                              "AUTH user password\r\n", "QUIT\r\n"}) {
+  for (const ByteView line :
+       {"PING\r\n", "ping\n", "\r\n", "\n", "INFO replication\r\n", "info\n",
+        "AUTH user password\r\n", "QUIT\r\n", "PING \r\n", "PING probe\r\n", "QUIT \r\n"}) {
     for (size_t size = 0; size < line.size(); ++size) {
       EXPECT_EQ(*parse_once(line.substr(0, size)), 0u);
     }
     EXPECT_EQ(*parse_once(Bytes(line) + "*"), line.size());
   }
   for (const ByteView input :
-       {"G", "PIN\r", "PIN\n", "PINGS", "PING \r\n", "PING\r\r", "\rx", "INF \n", "INFOS",
+       {"G", "PIN\r", "PIN\n", "PINGS", "PINGS x\r\n", "PING\r\r", "\rx", "INF \n", "INFOS",
         " AUTH x\n", "AUTH \"a b\"\n", "POST / HTTP/1.1\r\n", "LOG.APPEND id x\r\n"}) {
     EXPECT_FALSE(parse_once(input)) << input;
   }
