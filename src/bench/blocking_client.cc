@@ -53,6 +53,14 @@ Result<check::Attempt> BlockingClient::call(ByteView command, size_t reply_count
   }
 }
 
+Result<ByteView> BlockingClient::call_with_timeout(ByteView command, size_t reply_count,
+                                                   Duration timeout) {
+  reply_timeout_ = timeout;
+  Result<ByteView> reply = call_once(command, reply_count);
+  if (!reply || reply->starts_with('-')) stream_ = {};  // Further replies may follow.
+  return reply;
+}
+
 void BlockingClient::send_ahead(ByteView command) {
   if (command_sent_ahead_ == command) return;
   // The reply to an earlier command would be taken for this one's.
@@ -121,7 +129,7 @@ Result<ByteView> BlockingClient::receive_reply(size_t reply_count) {
     } else if (reader.get_state() == check::RespReader::State::kTruncated) {
       CIDREL_RETURN_IF_ERROR(wait_for_input(deadline));
     } else {
-      return make_error("malformed reply {}", check::describe_string(input_));
+      return make_error("malformed reply at byte {} of {}", scanned_size, input_.size());
     }
   }
   return ByteView(input_);

@@ -20,6 +20,9 @@ class BlockingClient {
   // An Error has EAGAIN if a later call may succeed. `command` may be a pipeline of `reply_count`
   // commands, whose replies are concatenated.
   Result<check::Attempt> call(ByteView command, size_t reply_count = 1);
+  // One attempt of call(), at the current proxy. It returns the first error reply as a value, and
+  // has EXDEV for a proxy of another cluster.
+  Result<ByteView> call_with_timeout(ByteView command, size_t reply_count, Duration timeout);
 
   // Sends `command` without waiting, so that the next call(), if it has the same command, finds its
   // reply on the way.

@@ -37,37 +37,49 @@ Result<Bytes> encode_handshake_command(const ClientOptions& options) {
     return check::encode_command({"PING"});
   }
   CIDREL_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.password_file));
-  const ByteView password = remove_line_ending(text);
+  const ByteView password = remove_line_ending(remove_byte_order_mark(text));
   return options.user.empty() ? check::encode_command({"AUTH", password})
                               : check::encode_command({"AUTH", options.user, password});
 }
 
-Status add_server(Endpoints& endpoints, const std::string& address, const std::string& zone) {
-  CIDREL_ASSIGN_OR_RETURN(const HostPort parts, parse_host_port(address));
-  CIDREL_ASSIGN_OR_RETURN(const SocketAddress resolved, SocketAddress::resolve(address));
-  endpoints.servers.push_back({resolved, parts.host, zone});
-  return {};
-}
-
 }  // namespace
 
-Result<Endpoints> resolve_endpoints(const ClientOptions& options) {
-  Endpoints endpoints;
+Result<std::vector<ServerName>> list_server_names(const ClientOptions& options) {
+  std::vector<ServerName> names;
   for (const std::string& address : options.addresses) {
-    CIDREL_RETURN_IF_ERROR(add_server(endpoints, address, ""));
+    if (const Result<HostPort> parts = parse_host_port(address); !parts) return parts.get_error();
+    names.push_back({address, ""});
   }
-  if (endpoints.servers.empty()) {
-    CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
-    if (config.proxies.empty()) return make_error("{} lists no proxy", options.config_path);
-    for (const NodeConfig& proxy : config.proxies) {
-      CIDREL_RETURN_IF_ERROR(add_server(endpoints, proxy.client_address, proxy.zone));
-    }
-  }
+  if (!names.empty()) return names;
+  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
+  if (config.proxies.empty()) return make_error("{} lists no proxy", options.config_path);
+  for (const NodeConfig& proxy : config.proxies)
+    names.push_back({proxy.client_address, proxy.zone});
+  return names;
+}
+
+Result<Endpoint> resolve_server(const ServerName& name) {
+  CIDREL_ASSIGN_OR_RETURN(const HostPort parts, parse_host_port(name.address));
+  CIDREL_ASSIGN_OR_RETURN(const SocketAddress resolved, SocketAddress::resolve(name.address));
+  return Endpoint{resolved, parts.host, name.zone};
+}
+
+Result<Endpoints> load_credentials(const ClientOptions& options) {
+  Endpoints endpoints;
   CIDREL_ASSIGN_OR_RETURN(endpoints.handshake_command, encode_handshake_command(options));
   if (!options.tls_ca_file.empty()) {
     CIDREL_ASSIGN_OR_RETURN(endpoints.tls_context, create_tls_context(options));
   } else if (!options.tls_certificate_file.empty()) {
     return make_error("--tls-certificate requires --tls-ca");
+  }
+  return endpoints;
+}
+
+Result<Endpoints> resolve_endpoints(const ClientOptions& options) {
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<ServerName> names, list_server_names(options));
+  CIDREL_ASSIGN_OR_RETURN(Endpoints endpoints, load_credentials(options));
+  for (const ServerName& name : names) {
+    CIDREL_ASSIGN_OR_RETURN(endpoints.servers.emplace_back(), resolve_server(name));
   }
   return endpoints;
 }

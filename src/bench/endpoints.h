@@ -26,7 +26,17 @@ struct Endpoints {
   std::string cluster_id;                // Empty until a BlockingClient has connected.
 };
 
+struct ServerName {
+  std::string address;  // HOST:PORT
+  std::string zone;
+};
+
 // Uses `options.addresses` if there are any, otherwise the proxies of the configuration file.
+Result<std::vector<ServerName>> list_server_names(const ClientOptions& options);
+Result<Endpoint> resolve_server(const ServerName& name);
+// The result has no servers.
+Result<Endpoints> load_credentials(const ClientOptions& options);
+// Combines these three.
 Result<Endpoints> resolve_endpoints(const ClientOptions& options);
 
 }  // namespace cidrel::bench

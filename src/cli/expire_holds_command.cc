@@ -1,10 +1,11 @@
 #include <algorithm>
 #include <csignal>
+#include <set>
 #include <thread>
 
-#include "bench/blocking_client.h"
 #include "check/resp.h"
 #include "cli/client_options.h"
+#include "cli/proxy_survey.h"
 #include "clock/software_clock.h"
 #include "os/entropy.h"
 
@@ -20,17 +21,17 @@ struct ExpiryArguments {
 // Reads Unix seconds, and fails once the wall clock has jumped against the monotonic one.
 class TickSource {
  public:
-  Result<uint64_t> read_tick() {
+  Result<uint64_t> read_tick(Duration correction) {
     constexpr Duration kMaxJump = 2s;
     const Reading previous = std::exchange(reading_, Reading());
     const Duration forward_jump = reading_.get_min_offset() - previous.get_max_offset();
     const Duration backward_jump = previous.get_min_offset() - reading_.get_max_offset();
     if (std::max(forward_jump, backward_jump) <= kMaxJump)
-      return static_cast<uint64_t>(reading_.wall_time / 1s);
-    return make_error(
-        "the clock has jumped {} by {} s; check it before restarting, because a fast clock "
-        "releases holds early",
-        forward_jump > kMaxJump ? "forward" : "back", std::max(forward_jump, backward_jump) / 1s);
+      return static_cast<uint64_t>((reading_.wall_time + correction) / 1s);
+    return Error{
+        fmt::format("the clock has jumped {} by {} s", forward_jump > kMaxJump ? "forward" : "back",
+                    std::max(forward_jump, backward_jump) / 1s),
+        kWrongClockErrorNumber};
   }
 
  private:
@@ -53,79 +54,194 @@ class HoldExpirer {
   static constexpr size_t kHoldsPerCommand = 64;
   static constexpr size_t kMaxHoldsPerRound = 1000;
 
-  explicit HoldExpirer(bench::Endpoints endpoints) : client_(std::move(endpoints)) {}
-
   size_t get_due_count() const { return due_ids_.size(); }
   uint64_t get_released_count() const { return released_count_; }
+  // Holds that stay due although LEDGER.EXPIRE has declined them, as after an extension has erased
+  // their account. Rounds skip them until retry_stuck_holds().
+  size_t get_stuck_count() const { return stuck_ids_.size(); }
+  void retry_stuck_holds() { stuck_ids_.clear(); }
 
-  // An Error with EAGAIN may pass.
-  Status run_round(uint64_t tick, size_t next_count) {
-    const std::string tick_text = std::to_string(tick);
-    const std::vector<Bytes> ids = std::exchange(due_ids_, {});
-    Bytes pipeline;
-    size_t write_count = 0;
-    for (size_t offset = 0; offset < ids.size(); offset += kHoldsPerCommand, ++write_count) {
-      const std::string request_id = fmt::format("{}:{}", request_id_prefix_, ++request_count_);
-      std::vector<ByteView> words = {"LEDGER.EXPIRE", request_id, tick_text};
-      words.insert(words.end(), &ids[offset],
-                   ids.data() + std::min(offset + kHoldsPerCommand, ids.size()));
-      check::append_command(pipeline, words);
-    }
-    pipeline += check::encode_command({"LEDGER.DUEHOLDS", tick_text, std::to_string(next_count)});
-    CIDREL_ASSIGN_OR_RETURN(const check::Attempt attempt, client_.call(pipeline, write_count + 1));
+  // After a failure, the next call repeats the same pipeline.
+  Status run_round(bench::BlockingClient& client, Duration timeout, uint64_t tick,
+                   size_t next_count) {
+    if (pipeline_.empty()) encode_pipeline(tick, next_count);
+    const size_t write_count = (due_ids_.size() + kHoldsPerCommand - 1) / kHoldsPerCommand;
+    CIDREL_ASSIGN_OR_RETURN(const ByteView replies,
+                            call_proxy(client, pipeline_, write_count + 1, timeout));
+    pipeline_.clear();
+    const std::vector<Bytes> expired_ids = std::exchange(due_ids_, {});
 
-    check::RespReader reader(attempt.reply);
+    check::RespReader reader(replies);
     const auto skip_position_and_status = [&] {
       reader.read_array_header();
       reader.read_integer();
       reader.read_bulk_string();
     };
+    Bytes flags;
     for (size_t index = 0; index < write_count; ++index) {
       skip_position_and_status();
-      released_count_ += std::ranges::count(reader.read_bulk_string(), '1');
+      flags += reader.read_bulk_string();
+    }
+    released_count_ += std::ranges::count(flags, '1');
+    std::set<Bytes, std::less<>> declined_ids = std::exchange(stuck_ids_, {});
+    for (size_t index = 0; index < std::min(flags.size(), expired_ids.size()); ++index) {
+      if (flags[index] == '0') declined_ids.insert(expired_ids[index]);
     }
     skip_position_and_status();
-    for (int64_t count = reader.read_array_header(); count > 0 && reader.is_ok(); --count)
-      due_ids_.emplace_back(reader.read_bulk_string());
+    for (int64_t count = reader.read_array_header(); count > 0 && reader.is_ok(); --count) {
+      const ByteView id = reader.read_bulk_string();
+      if (declined_ids.contains(id)) {
+        stuck_ids_.emplace(id);
+      } else {
+        due_ids_.emplace_back(id);
+      }
+    }
     if (reader.is_ok()) return {};
-    return make_error("malformed reply {}", check::describe_string(attempt.reply));
+    due_ids_.clear();
+    return make_error("malformed replies of {} bytes", replies.size());
   }
 
  private:
-  bench::BlockingClient client_;
+  void encode_pipeline(uint64_t tick, size_t next_count) {
+    const std::string tick_text = std::to_string(tick);
+    for (size_t offset = 0; offset < due_ids_.size(); offset += kHoldsPerCommand) {
+      const std::string request_id = fmt::format("{}:{}", request_id_prefix_, ++request_count_);
+      std::vector<ByteView> words = {"LEDGER.EXPIRE", request_id, tick_text};
+      words.insert(words.end(), &due_ids_[offset],
+                   due_ids_.data() + std::min(offset + kHoldsPerCommand, due_ids_.size()));
+      check::append_command(pipeline_, words);
+    }
+    const size_t count = std::min(next_count + stuck_ids_.size(), kMaxHoldsPerRound);
+    pipeline_ += check::encode_command({"LEDGER.DUEHOLDS", tick_text, std::to_string(count)});
+  }
+
   const std::string request_id_prefix_ =
       fmt::format("expire:{:016x}{:016x}", generate_random_integer(), generate_random_integer());
   uint64_t request_count_ = 0;
   uint64_t released_count_ = 0;
   std::vector<Bytes> due_ids_;
+  std::set<Bytes, std::less<>> stuck_ids_;
+  Bytes pipeline_;  // Of the round that has yet to succeed, or empty.
 };
 
-Status run_expiry(const ExpiryArguments& arguments) {
+// Runs rounds through the proxies of a ProxySurvey, which it repeats once all of them have failed.
+class ExpirySession {
+ public:
+  explicit ExpirySession(const bench::ClientOptions& options) : options_(options) {}
+
+  const HoldExpirer& get_expirer() const { return expirer_; }
+  bool has_reached_cluster() const { return !cluster_id_.empty(); }
+
+  // An Error has the number of survey_proxies(), or one that every proxy of the survey has given.
+  Status run_round(size_t next_count) {
+    if (survey_.clients.empty() || read_monotonic_time() >= next_survey_time_) {
+      survey_ = {};
+      CIDREL_ASSIGN_OR_RETURN(survey_, survey_proxies(options_, cluster_id_));
+      if (read_monotonic_time() >= next_survey_time_) expirer_.retry_stuck_holds();
+      next_survey_time_ = read_monotonic_time() + kSurveyInterval;
+    }
+    std::vector<Error> errors;
+    for (; !survey_.clients.empty(); survey_.clients.erase(survey_.clients.begin())) {
+      CIDREL_ASSIGN_OR_RETURN(const uint64_t tick, ticks_.read_tick(survey_.clock_correction));
+      const Status status = expirer_.run_round(survey_.clients.front(), timeout_, tick, next_count);
+      if (status) {
+        timeout_ = kFirstTimeout;
+        return {};
+      }
+      errors.push_back(status.get_error());
+    }
+    timeout_ = std::min(2 * timeout_, kMaxTimeout);
+    return combine_errors(errors);
+  }
+
+ private:
+  static constexpr Duration kSurveyInterval = 600s;
+  // A paused proxy is left after the first timeout. The others are for a slow cluster.
+  static constexpr Duration kFirstTimeout = 2s;
+  static constexpr Duration kMaxTimeout = 16s;
+
+  const bench::ClientOptions& options_;
+  std::string cluster_id_;
+  ProxySurvey survey_;
+  MonotonicTime next_survey_time_;
+  Duration timeout_ = kFirstTimeout;
+  TickSource ticks_;
+  HoldExpirer expirer_;
+};
+
+// Decides which failed rounds end the process, and reports the others.
+class FailurePolicy {
+ public:
+  explicit FailurePolicy(bool exits_when_idle) : exits_when_idle_(exits_when_idle) {}
+
+  // `is_complete` says that the round has released holds, or has found none to release.
+  void record_success(bool is_complete) {
+    has_completed_round_ |= is_complete;
+    failure_start_time_ = kNever;
+  }
+  Status handle_failure(const Error& error, bool has_reached_cluster) {
+    const MonotonicTime now = read_monotonic_time();
+    failure_start_time_ = std::min(failure_start_time_, now);
+    const int number = error.error_number;
+    // Later refusals pass, as when a changed password reaches the proxies before its file.
+    if (number == kWrongClockErrorNumber || number == EXDEV ||
+        (number == kRefusalErrorNumber && !has_completed_round_) ||
+        (exits_when_idle_ && (!has_reached_cluster || number == ENOSPC ||
+                              now - failure_start_time_ > kMaxSingleRunOutage))) {
+      return error;
+    }
+    print_warning(error.message);
+    return {};
+  }
+  void print_warning(std::string_view message) {
+    const MonotonicTime now = read_monotonic_time();
+    if (now < next_warning_time_) return;
+    next_warning_time_ = now + kWarningInterval;
+    fmt::print(stderr, "warning: {}\n", message);
+  }
+
+ private:
+  static constexpr Duration kMaxSingleRunOutage = 60s;
+  static constexpr Duration kWarningInterval = 10s;
+
+  bool exits_when_idle_;
+  bool has_completed_round_ = false;
+  MonotonicTime failure_start_time_ = kNever;
+  MonotonicTime next_warning_time_;
+};
+
+Status expire_holds(const ExpiryArguments& arguments) {
   constexpr Duration kIdleDelay = 250ms;
   constexpr Duration kReportInterval = 5s;
-  // The process has no state, so it may end at any moment.
-  for (const int signal : {SIGINT, SIGTERM})
-    std::ignore = std::signal(signal, [](int) { std::_Exit(0); });
-  CIDREL_ASSIGN_OR_RETURN(bench::Endpoints endpoints, bench::resolve_endpoints(arguments.client));
-  HoldExpirer expirer(std::move(endpoints));
-  TickSource ticks;
+  ExpirySession session(arguments.client);
+  const HoldExpirer& expirer = session.get_expirer();
+  FailurePolicy failures(arguments.exits_when_idle);
   const Duration time_per_hold = Duration(1s) / static_cast<int64_t>(arguments.holds_per_second);
-  const Duration max_round_duration = time_per_hold * int64_t{HoldExpirer::kMaxHoldsPerRound};
+  const size_t max_count = std::min(HoldExpirer::kMaxHoldsPerRound, arguments.holds_per_second);
+  const size_t min_count = std::min(HoldExpirer::kHoldsPerCommand, max_count);
+  const Duration max_round_duration = time_per_hold * static_cast<int64_t>(max_count);
   // The rate allows the holds that have been listed so far by this time.
   MonotonicTime paced_time = read_monotonic_time();
   MonotonicTime report_time = paced_time;
   for (uint64_t reported_count = 0;;) {
-    CIDREL_ASSIGN_OR_RETURN(const uint64_t tick, ticks.read_tick());
     // A round delays the commands behind it, so it is the smallest that sustains the rate.
     const MonotonicTime now = read_monotonic_time();
     paced_time = std::clamp(paced_time, now - max_round_duration, now);
-    Status status = expirer.run_round(
-        tick, std::max<size_t>((now - paced_time) / time_per_hold, HoldExpirer::kHoldsPerCommand));
-    if (!status && (status.get_error().error_number != EAGAIN || arguments.exits_when_idle))
-      return status;
-    if (!status) fmt::print(stderr, "warning: {}\n", status.get_error().message);
-
+    const Status status =
+        session.run_round(std::max<size_t>((now - paced_time) / time_per_hold, min_count));
+    if (!status) {
+      CIDREL_RETURN_IF_ERROR(
+          failures.handle_failure(status.get_error(), session.has_reached_cluster()));
+      std::this_thread::sleep_for(kIdleDelay);
+      continue;
+    }
     const bool is_idle = expirer.get_due_count() == 0;
+    failures.record_success(is_idle || expirer.get_released_count() > 0);
+    if (expirer.get_stuck_count() > 0) {
+      failures.print_warning(fmt::format("LEDGER.EXPIRE does not release {} holds that are due",
+                                         expirer.get_stuck_count()));
+    }
+
     const bool is_finished = is_idle && arguments.exits_when_idle;
     if (is_finished || (expirer.get_released_count() > reported_count && now >= report_time)) {
       reported_count = expirer.get_released_count();
@@ -139,6 +255,21 @@ Status run_expiry(const ExpiryArguments& arguments) {
                      : paced_time + time_per_hold * static_cast<int64_t>(expirer.get_due_count());
     std::this_thread::sleep_for(paced_time - read_monotonic_time());
   }
+}
+
+Status run_expiry(const ExpiryArguments& arguments) {
+  constexpr int kWrongClockExitStatus = 3;
+  // The process has no state, so it may end at any moment.
+  for (const int signal : {SIGINT, SIGTERM})
+    std::ignore = std::signal(signal, [](int) { std::_Exit(0); });
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);  // TcpStream requires it.
+  Status status = expire_holds(arguments);
+  if (status || status.get_error().error_number != kWrongClockErrorNumber) return status;
+  fmt::print(stderr,
+             "error: {}; check it before restarting, because a fast clock releases holds "
+             "early\n",
+             status.get_error().message);
+  std::_Exit(kWrongClockExitStatus);
 }
 
 }  // namespace

@@ -122,7 +122,7 @@ def test_expiry_stops_at_a_jump_of_its_clock(small_cluster, tmp_path):
             assert "jumped forward" in process.communicate(timeout=60)[1]
         finally:
             process.kill()
-    assert process.returncode == 1
+    assert process.returncode == 3
     assert client.execute_command("LEDGER.GETHOLD", "fresh")[1] == b"ok"
 
 

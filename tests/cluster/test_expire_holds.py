@@ -1,0 +1,121 @@
+"""`cidrel expire-holds` under wrong clocks, outages and refusals."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import BINARY, run_command, wait_until
+from test_client_security import format_user, hash_password
+
+pytestmark = pytest.mark.release_only
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster("--replicas", 1, "--proxies", 1)
+
+
+def open_hold(client, hold_id, tick=1):
+    assert client.execute_command("LEDGER.TRANSACTION", hold_id, "CREDIT", "alice", 1,
+                                  "HOLD", "alice", 1, "EXPIRESAT", tick)[1] == b"ok"
+
+
+def is_open(client, hold_id):
+    return client.execute_command("LEDGER.GETHOLD", hold_id)[1] == b"ok"
+
+
+def format_address(port):
+    return f"--address=127.0.0.1:{port}"
+
+
+@contextlib.contextmanager
+def start_expiry(*arguments):
+    with subprocess.Popen([BINARY, "expire-holds", *map(str, arguments)], text=True,
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def run_with_clock_offset(cluster, offset):
+    library_path = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
+    return run_command(BINARY, "expire-holds", "--once", format_address(cluster.get_client_port()),
+                       check=False, env={**os.environ, "LD_PRELOAD": str(library_path),
+                                         "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+
+
+def test_clock_that_the_proxies_contradict_releases_nothing(cluster):
+    client = cluster.connect_client()
+    open_hold(client, "fresh", int(time.time()) + 86400)
+    for offset, direction in ("+2d", "ahead of"), ("-2d", "behind"):
+        result = run_with_clock_offset(cluster, offset)
+        assert result.returncode == 3 and direction in result.stderr
+    assert is_open(client, "fresh")
+
+
+def test_slightly_fast_clock_yields_to_the_proxies(cluster):
+    client = cluster.connect_client()
+    open_hold(client, "due")
+    assert run_with_clock_offset(cluster, "+50").returncode == 0
+    (_, command, _), = client.execute_command("LOG.READ", 2, 1)
+    assert int(command[2]) < time.time() + 25
+
+
+def test_start_during_an_outage_waits_for_the_proxy(cluster):
+    open_hold(cluster.connect_client(), "due")
+    cluster.stop_node("proxy-0")
+    with start_expiry(format_address(cluster.get_client_port())) as process:
+        assert process.stderr.readline().startswith("warning: ")
+        cluster.start_node("proxy-0")
+        assert process.stdout.readline() == "released 1 holds in total\n"
+
+
+@pytest.mark.parametrize("reply", [b"-ERR max number of clients reached\r\n", b"-WRONGPASS x\r\n"])
+def test_refusal_by_one_proxy_leads_to_the_next(cluster, reply):
+    open_hold(cluster.connect_client(), "due")
+    with socket.create_server(("127.0.0.1", 0)) as listener, start_expiry(
+            format_address(listener.getsockname()[1]),
+            format_address(cluster.get_client_port())) as process:
+        listener.settimeout(60)
+        with listener.accept()[0] as connection:
+            connection.sendall(reply)
+            assert process.stdout.readline() == "released 1 holds in total\n"
+
+
+def test_connections_that_close_during_the_tls_handshake_are_retried(tmp_path):
+    run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
+                "-keyout", tmp_path / "key", "-out", tmp_path / "certificate")
+    with socket.create_server(("127.0.0.1", 0)) as listener, start_expiry(
+            format_address(listener.getsockname()[1]),
+            "--tls-ca", tmp_path / "certificate") as process:
+        listener.settimeout(60)
+        for _ in range(5):
+            listener.accept()[0].close()
+        assert process.poll() is None
+
+
+def test_refused_first_expiry_ends_it_and_names_no_hold(cluster, tmp_path):
+    open_hold(cluster.connect_client(), "order-4711")
+    with cluster.config_path.open("a") as file:
+        file.write(format_user("default", hash_password("\ufeffsecret"), "read"))
+    cluster.run_with_config("reload")
+    assert is_open(cluster.connect_client(password="secret"), "order-4711")
+    (tmp_path / "password").write_text("\ufeffsecret\r\n")
+    result = run_command(BINARY, "expire-holds", format_address(cluster.get_client_port()),
+                         "--password-file", tmp_path / "password", check=False)
+    assert result.returncode == 1
+    assert "NOPERM" in result.stderr and "4711" not in result.stderr
+
+
+def test_low_rate_bounds_each_entry(cluster):
+    client = cluster.connect_client()
+    for index in range(5):
+        open_hold(client, index)
+    with start_expiry(format_address(cluster.get_client_port()), "--rate", 2):
+        (_, _, reply), = wait_until(lambda: client.execute_command("LOG.READ", 6, 1))
+    assert reply[2] == b"11"
