@@ -2,21 +2,22 @@
 
 import pytest
 
-from harness import wait_until
+from harness import run_cidrel, wait_until
 from resp_client import RespClient, assert_error
 from test_salvage import SMALL_CHECKPOINTS, damage_runs, restore_without_ids
 
 pytestmark = pytest.mark.release_only
 
 HOLDS = [("LEDGER.HOLD", f"hold-{number:0200}", "alice", 1) for number in range(600)]
+DUE_HOLDS = [(*hold, "EXPIRESAT", 1) for hold in HOLDS]
 
 
-def open_holds(start_cluster):
+def open_holds(start_cluster, holds=HOLDS):
     cluster = start_cluster("--replicas", 1, "--proxies", 1, SMALL_CHECKPOINTS,
                             "--set=proxy.request_timeout_ms=120000")
     with RespClient(cluster.get_client_port()) as client:
         client.call_command("LEDGER.CREDIT", "deposit", "alice", 10_000)
-        return cluster, client.call_pipeline(HOLDS)
+        return cluster, client.call_pipeline(holds)
 
 
 def trim_history(cluster, position):
@@ -49,3 +50,11 @@ def test_retry_of_an_open_hold_gets_its_reply_and_holds_nothing_more(start_clust
         assert_error(client.call_command("REQUEST.CANCEL", "old", "SINCE", 0), "FORGOTTEN")
         tail = client.call_command("LOG.TAIL")
         assert client.call_command("REQUEST.CANCEL", "new", "SINCE", tail)[1] == b"cancelled"
+
+
+def test_expiry_releases_holds_whose_ids_were_given_up(start_cluster):
+    cluster = lose_request_ids(start_cluster, open_holds(start_cluster, DUE_HOLDS)[0])
+    result = run_cidrel("expire-holds", "--once",
+                        f"--address=127.0.0.1:{cluster.get_client_port()}")
+    assert result.stdout.endswith(f"released {len(DUE_HOLDS)} holds in total\n")
+    assert cluster.connect_client().execute_command("LEDGER.BALANCE", "alice")[3] == 0

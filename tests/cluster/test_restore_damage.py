@@ -101,8 +101,12 @@ def send_pipelined_credits(cluster, count):
     pipeline.execute()
 
 
-def create_source_without_manifests(start_cluster, *options, later_option=None,
-                                    uses_references=False):
+@pytest.fixture(name="uses_references", params=[False, True], ids=["full", "references"])
+def select_segment_format(request):
+    return request.param
+
+
+def create_source_without_manifests(start_cluster, *options, uses_references, later_option=None):
     """Returns a stopped cluster whose write-ahead log is trimmed, and its entries.
 
     Reference segments retain the trimmed segments, as sealed ones.
@@ -143,9 +147,10 @@ def check_restored_entries(start_cluster, source, entries, *options):
 
 
 @pytest.mark.parametrize("window", [0, 100])
-def test_restore_without_manifests_reads_a_trimmed_log(start_cluster, window):
+def test_restore_without_manifests_reads_a_trimmed_log(start_cluster, window, uses_references):
     source, entries = create_source_without_manifests(
-        start_cluster, "--set", f"dedup.retention_commands={window}")
+        start_cluster, "--set", f"dedup.retention_commands={window}",
+        uses_references=uses_references)
     check_restored_entries(start_cluster, source, entries)
 
     # The stream table is an estimate, so only execution hashes confirm the pipelined writes.
@@ -156,15 +161,15 @@ def test_restore_without_manifests_reads_a_trimmed_log(start_cluster, window):
                         "--position", len(entries))
 
 
-def test_restore_without_manifests_reads_reference_segments(start_cluster):
-    source, entries = create_source_without_manifests(start_cluster, uses_references=True)
-    check_restored_entries(start_cluster, source, entries)
-
-
-def test_restore_without_manifests_offers_the_writes_after_a_changed_window(start_cluster):
+@pytest.mark.parametrize("uses_references", [
+    False, pytest.param(True, marks=pytest.mark.xfail(
+        strict=True, reason="reference segments are rebuilt under a wrong window"))])
+def test_restore_without_manifests_offers_the_writes_after_a_changed_window(start_cluster,
+                                                                            uses_references):
     window_option = "--set=dedup.retention_commands=100"
     source, entries = create_source_without_manifests(
-        start_cluster, "--set=dedup.retention_commands=5000", later_option=window_option)
+        start_cluster, "--set=dedup.retention_commands=5000", later_option=window_option,
+        uses_references=uses_references)
     target = create_target(start_cluster, source, window_option)
     restore_unconfirmed(target, "--from", source.get_data_directory("replica-0"),
                         "--position", len(entries))
@@ -172,20 +177,23 @@ def test_restore_without_manifests_offers_the_writes_after_a_changed_window(star
     assert read_log(target) == entries
 
 
-def create_source_without_checkpoint(start_cluster, window):
+def create_source_without_checkpoint(start_cluster, window, uses_references):
     source, entries = create_source_without_manifests(
-        start_cluster, "--set", f"dedup.retention_commands={window}")
+        start_cluster, "--set", f"dedup.retention_commands={window}",
+        uses_references=uses_references)
     for path in source.get_data_directory("replica-0").glob("checkpoint/*"):
         path.unlink()
     return source, entries
 
 
-def test_restore_without_manifests_and_state_files_reads_a_trimmed_log(start_cluster):
-    check_restored_entries(start_cluster, *create_source_without_checkpoint(start_cluster, 0))
+def test_restore_without_manifests_and_state_files_reads_a_trimmed_log(start_cluster,
+                                                                       uses_references):
+    check_restored_entries(
+        start_cluster, *create_source_without_checkpoint(start_cluster, 0, uses_references))
 
 
-def test_restore_without_a_record_of_the_window_reads_a_trimmed_log(start_cluster):
-    source, entries = create_source_without_checkpoint(start_cluster, 100)
+def test_restore_without_a_record_of_the_window_reads_a_trimmed_log(start_cluster, uses_references):
+    source, entries = create_source_without_checkpoint(start_cluster, 100, uses_references)
     window_option = "--set=dedup.retention_commands=100"
     check_restored_entries(start_cluster, source, entries, window_option)
 
@@ -202,8 +210,8 @@ def test_restore_without_a_record_of_the_window_reads_a_trimmed_log(start_cluste
     assert read_log(target) == entries
 
 
-def test_restore_does_not_take_a_lost_window_for_an_unset_one(start_cluster):
-    source, _ = create_source_without_checkpoint(start_cluster, 100)
+def test_restore_does_not_take_a_lost_window_for_an_unset_one(start_cluster, uses_references):
+    source, _ = create_source_without_checkpoint(start_cluster, 100, uses_references)
     target = create_target(start_cluster, source)
     arguments = ("--from", source.get_data_directory("replica-0"))
     result = restore_replicas(target, *arguments, "--position", find_source_end(target, *arguments),
