@@ -73,8 +73,7 @@ void LogStream::collect_read(size_t slot_index) {
   if (!slot.outcome) return;
   const bool is_local = slot.source == context_.self;
   if (!*slot.outcome) {
-    if (!is_local) abandon_overdue_read(slot);
-    return;
+    return is_local ? abandon_slow_local_read(slot) : abandon_overdue_read(slot);
   }
   Result<LogPage> page = std::move(**std::exchange(slot.outcome, nullptr));
   // An accepted loss may have abandoned entries that were committed in an earlier epoch.
@@ -137,6 +136,20 @@ void LogStream::abandon_overdue_read(Slot& slot) {
   if ((find_holders(slot.first_index) & ~slot.failed_sources & ~get_unresponsive_sources()) != 0) {
     slot.outcome.reset();
   }
+}
+
+// The own disk gets the first reads of a stream, and no page after them can be executed sooner.
+void LogStream::abandon_slow_local_read(Slot& slot) {
+  const ReplicaMask peers = find_holders(slot.first_index) & ~get_mask(context_.self) &
+                            ~slot.failed_sources & ~get_unresponsive_sources();
+  if (peers == 0 || slot.slow_sources != 0 ||
+      !context_.is_due(slot.read_time + 2 * kRemoteReadPenalty)) {
+    return;
+  }
+  health_->record_duration(context_.now.monotonic, context_.self,
+                           context_.now.monotonic - slot.read_time);
+  slot.slow_sources = get_mask(context_.self);
+  slot.outcome.reset();
 }
 
 // Otherwise the slowest source would set the rate of all. Its read still counts as pending, so it
@@ -208,6 +221,10 @@ void LogStream::start_read(Slot& slot) {
   const auto prefer_sources = [&](ReplicaMask preferred) {
     if ((sources & preferred) != 0) sources &= preferred;
   };
+  if (slot.slow_sources == get_mask(context_.self) &&
+      (sources & ~slot.slow_sources & ~get_unresponsive_sources()) != 0) {
+    sources &= ~slot.slow_sources;
+  }
   const ReplicaMask own_disk = sources & get_mask(context_.self);
   sources &= ~own_disk;
   if (own_disk != 0) sources &= ~get_unresponsive_sources();

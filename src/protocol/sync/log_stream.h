@@ -55,6 +55,7 @@ class LogStream {
   // Whether a peer has answered that it lacks the page, and every other holder is unresponsive.
   bool is_refused_by_responsive_holders(const Slot& slot) const;
   void abandon_overdue_read(Slot& slot);
+  void abandon_slow_local_read(Slot& slot);
   void abandon_overtaken_read();
   // Moves the entries after `last_index`, if any, to a new slot.
   void split_slot(size_t slot_index, LogIndex last_index);
