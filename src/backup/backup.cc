@@ -41,14 +41,23 @@ Result<PositionRange> find_stored_range(PeerRpcClient& peers,
                                         const std::vector<ReplicaIndex>& sources) {
   Error error = make_error("no replica was given");
   std::vector<PositionRange> ranges;
+  std::vector<PositionRange> damaged_ranges;  // Their position 1 is neither trimmed nor readable.
   for (const ReplicaIndex source : sources) {
-    const Result<PositionRange> range = get_history_range([&](HistoryReadRequest request) {
+    const HistorySource history = [&](HistoryReadRequest request) {
       request.is_archive_allowed = false;
       return read_history_from_replica(peers, source, request);
-    });
-    if (range) ranges.push_back(*range);
-    if (!range) error = range.get_error();
+    };
+    const Result<PositionRange> range = get_history_range(history);
+    if (range) {
+      ranges.push_back(*range);
+      continue;
+    }
+    error = range.get_error();
+    if (!indicates_absent_entry(error)) continue;
+    if (const Result<HistoryPage> end = history({kMaxPosition, 1}))
+      damaged_ranges.push_back({{1}, end->last_position});
   }
+  if (ranges.empty()) ranges = damaged_ranges;
   if (ranges.empty()) return error;
   std::ranges::sort(ranges, std::greater(), &PositionRange::last);
   PositionRange stored = ranges.front();

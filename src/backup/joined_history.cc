@@ -1,5 +1,6 @@
 #include "backup/joined_history.h"
 
+#include "backup/archive_evidence.h"
 #include "backup/history_replay.h"
 #include "backup/manifest_inference.h"
 #include "backup/restore_directory.h"
@@ -74,7 +75,18 @@ Result<Position> check_sources_agree(FileSystem& file_system, const RestoreSourc
   if (position != checkpoint_position && needs_later_stored_entries) return unproven;
   // Only the checkpoint and the entries before it remain, and only if they precede `position`.
   if (checkpoint_position > position) {
-    if (source.position < checkpoint_position) return Position();
+    if (source.position >= checkpoint_position) return unproven;
+    const Result<HistoryPage> page = source.archive({position, 1});
+    if (!page || !page->is_trimmed) return Position();
+    // Only --from can have the position. Logs that are equal later are equal there too.
+    const std::optional<BackupDescription>& backup = source.stored->backup;
+    if (backup && backup->log_id != 0 && backup->log_id == source.archive_log_id &&
+        backup->history.last < page->oldest_position) {
+      return kMaxPosition;
+    }
+    CIDREL_ASSIGN_OR_RETURN(const bool is_proven, compare_sources(stored, {}, source.archive,
+                                                                  page->oldest_position, hasher));
+    if (is_proven) return kMaxPosition;
     return unproven;
   }
   const Position last = position == checkpoint_position ? kMaxPosition : checkpoint_position;
@@ -280,6 +292,11 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
     if (extended &&
         (!is_archived || !is_superseded_by_archive(*extended, source, position, target)))
       joined = *extended;
+  }
+  if (has_log && !source.archive && position >= joined.confirmed_position &&
+      joined.incomplete_reason.empty()) {
+    joined.incomplete_reason = describe_later_archived_writes(
+        file_system, *source.stored, target.options.history.archive, joined.log_id, stored_last);
   }
   joined.range = {joined.stored_range.first, std::max(stored_last, archived.last)};
   if (archived.get_count() > 0) joined.range.first = std::min(joined.range.first, archived.first);

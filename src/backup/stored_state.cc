@@ -1,5 +1,6 @@
 #include "backup/stored_state.h"
 
+#include "base/logging.h"
 #include "disk/data_layout.h"
 #include "history/history_tools.h"
 #include "history/segment/segment_name.h"
@@ -22,6 +23,10 @@ namespace {
 Status verify_wal(FileSystem& file_system, const StoredState& state, const Manifest& manifest) {
   CIDREL_ASSIGN_OR_RETURN(const StoredWal wal, state.replay_wal(file_system, manifest));
   if (wal.incomplete_reason.empty()) return {};
+  if (wal.is_intact) {
+    log_event(LogLevel::kWarning, "log_incomplete", "{}", wal.incomplete_reason);
+    return {};
+  }
   return make_error("{}; the replica will recover from its peers", wal.incomplete_reason);
 }
 
@@ -70,6 +75,17 @@ Result<bool> replaces_lost_checkpoint(FileSystem& file_system, const StoredState
   CIDREL_RETURN_IF_ERROR(state.visit_wal_records(file_system, replay));
   CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, replay.finish());
   return restored.metadata.is_complete();
+}
+
+// Whether the replica was the only voter of the generation that its write-ahead log is in.
+Result<bool> was_sole_voter(FileSystem& file_system, const std::string& directory, View view) {
+  CIDREL_ASSIGN_OR_RETURN(const DirectoryIdentity identity,
+                          read_directory_identity(file_system, directory));
+  CIDREL_ASSIGN_OR_RETURN(const std::optional<Membership> membership,
+                          read_membership(file_system, directory));
+  if (!membership) return get_generation(view) == 0 && identity.replica_count == 1;
+  return get_generation(view) <= membership->get_generation() &&
+         membership->list_voter_slots() == std::vector<MemberSlot>{identity.replica_index};
 }
 
 bool is_directory_missing(FileSystem& file_system, const std::string& path) {
@@ -140,17 +156,16 @@ Result<StoredWal> StoredState::replay_wal(FileSystem& file_system, const Manifes
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
   CIDREL_ASSIGN_OR_RETURN(const LogOrigin origin, LogOrigin::open(file_system, directory));
   CIDREL_RETURN_IF_ERROR(origin.check_replica(restored, &manifest, cluster_id));
-  CIDREL_ASSIGN_OR_RETURN(const DirectoryIdentity identity,
-                          read_directory_identity(file_system, directory));
+  CIDREL_ASSIGN_OR_RETURN(const bool is_sole_voter,
+                          was_sole_voter(file_system, directory, restored.metadata.view));
   bool is_complete = restored.metadata.is_complete();
   if (!is_complete && manifest.get_index() == LogIndex()) {
     CIDREL_ASSIGN_OR_RETURN(is_complete,
                             replaces_lost_checkpoint(file_system, *this, restored.log));
   }
   StoredWal wal{std::move(restored)};
-  // A single replica is a majority, so its restart commits its whole log.
-  wal.commit_point =
-      identity.replica_count == 1 ? LogIndex{UINT64_MAX} : wal.replica.log.commit_point;
+  // A sole voter is a majority, so its restart commits its whole log.
+  wal.commit_point = is_sole_voter ? LogIndex{UINT64_MAX} : wal.replica.log.commit_point;
   const std::string path = join_path(directory, kWalDirectoryName);
   if (inspection.is_memory_tail_lost) {
     wal.incomplete_reason = fmt::format(
@@ -165,6 +180,12 @@ Result<StoredWal> StoredState::replay_wal(FileSystem& file_system, const Manifes
   } else if (DirectoryOrigin::is_rolled_back(file_system, directory, inspection.last_sequence)) {
     wal.incomplete_reason = fmt::format("{} was rolled back, or has lost the records after {}",
                                         path, inspection.last_sequence);
+  } else if (const RestoredGapSuffix& suffix = wal.replica.gap_suffix; suffix.anchor) {
+    wal.is_intact = true;
+    wal.incomplete_reason = fmt::format(
+        "{} has a gap: the replica has missed committed writes through at least position {}, and "
+        "has voted for {} entries after them",
+        path, suffix.anchor->min_position, suffix.entries.size());
   }
   return wal;
 }

@@ -19,6 +19,7 @@ struct StoredWal {
   RestoredReplica replica;
   LogIndex commit_point;          // The entries through this index are known to be committed.
   std::string incomplete_reason;  // Why the replica may have held further entries, or empty.
+  bool is_intact = false;         // That reason is no damage.
 };
 
 struct StoredState {

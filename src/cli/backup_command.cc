@@ -70,7 +70,7 @@ std::vector<ReplicaIndex> choose_sources(const std::vector<ReplicaProgress>& rep
   return sources;
 }
 
-// Sets the sources and the least position of `request`.
+// Sets the sources, the least position and the log of `request`.
 Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
                                     BackupRequest& request) {
   const MonotonicTime deadline = read_monotonic_time() + kBarrierTimeout;
@@ -80,6 +80,10 @@ Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
     if (position) {
       request.min_position = *position;
       request.sources = choose_sources(replicas);
+      // The barrier has seen a normal majority, which a later status may not show.
+      ReplicaStatuses statuses;
+      for (const ReplicaProgress& replica : replicas) statuses.emplace_back(replica.status);
+      request.log_id = find_served_log(statuses).value;
       return {};
     }
     if (read_monotonic_time() >= deadline) {
@@ -142,10 +146,7 @@ Status run_backup(const BackupArguments& arguments) {
   ConfiguredReplicas all_replicas(source_config, client->get_rpc_client());
   // After an accept-loss the backup fails, instead of continuing with another log.
   LogRpcClient replicas(all_replicas);
-  CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
-  const LogId log_id = find_served_log(statuses);
-  replicas.set_log_id(log_id);
-  request.log_id = log_id.value;
+  replicas.set_log_id({request.log_id});
   CIDREL_ASSIGN_OR_RETURN(const BackupDescription backup,
                           create_backup(*file_system, replicas, request));
   std::ignore = client->call(source_config.replicas[request.sources.front()], "backup",
