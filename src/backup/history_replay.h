@@ -2,6 +2,7 @@
 
 #include "backup/log_alignment.h"
 #include "backup/restore.h"
+#include "replica/wal_entries.h"
 #include "storage/repair/run_repair.h"
 
 namespace cidrel {
@@ -24,16 +25,6 @@ Status replay_history_with_window(FileSystem& file_system, const HistorySource& 
 // rebuild_checkpoint() with the settings of `target`.
 Result<Manifest> rebuild_source_checkpoint(const HistorySource& history, const Manifest& manifest,
                                            CheckpointStore& store, const RestoreTarget& target);
-
-using WalEntryVisitor = std::function<Status(const WalEntry&)>;
-
-// Visits the entries after `point`, and advances it, up to `last_index` or an unreadable entry.
-Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogIndex last_index,
-                            const WalEntryVisitor& visit);
-// The same through the last entry. A fast commit is acknowledged while it is still unsynced.
-// Returns false if an unreadable entry has ended the visit.
-Result<bool> visit_wal_entries(const RestoredReplica& restored, const StoredLog& stored_log,
-                               LogPoint point, const WalEntryVisitor& visit);
 
 // The writes of a write-ahead log, and what its data directory proves about them.
 struct LoggedWrites {

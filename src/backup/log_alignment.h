@@ -6,6 +6,7 @@
 
 #include "base/log_point.h"
 #include "history/types/history_read.h"
+#include "replica/wal_entries.h"
 #include "state/prepared_batch.h"
 #include "state/stream_table.h"
 
@@ -13,14 +14,6 @@
 // Without one, they follow from the writes that both that log and the history have.
 
 namespace cidrel {
-
-struct WalEntry {
-  LogPoint previous;
-  LogPoint point;
-  SharedBytes payload;
-  View view;  // In which it was known to be committed.
-  bool is_synced = true;
-};
 
 struct LogAlignment {
   Position position;                  // The tail before `entries`.

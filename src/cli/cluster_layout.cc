@@ -64,7 +64,16 @@ Result<Config> generate_config(const ClusterLayout& layout,
 }
 
 Result<Config> append_local_replica(Config config, uint64_t base_port) {
-  const uint64_t index = config.replicas.size();
+  // A removed member has no table, but may have left its directory.
+  const auto is_used = [&](uint64_t candidate) {
+    const std::string name = fmt::format("replica-{}", candidate);
+    std::error_code error;
+    return config.find_replica_index(name) ||
+           std::filesystem::exists(std::filesystem::path(config.get_directory()) / "data" / name,
+                                   error);
+  };
+  uint64_t index = config.replicas.size();
+  while (is_used(index)) ++index;
   const uint64_t port_offset = index / 10 * 20 + index % 10;
   if (kReplicaMetricsOffset + port_offset >= kPortRangeSize)
     return make_error("a local cluster has ports for {} replicas", index);

@@ -3,13 +3,15 @@
 #include "cli/command.h"
 #include "cli/config_check.h"
 #include "config/config.h"
+#include "config/member_config.h"
 #include "config/secrets.h"
 #include "disk/posix_file_system.h"
-#include "node/membership_discovery.h"
+#include "node/membership_file.h"
 #include "proxy/client_security.h"
 #include "proxy/tls_context.h"
 #include "replica/bootstrap_record.h"
 #include "replica/data_directory.h"
+#include "replica/directory_membership.h"
 #include "replica/replica_config.h"
 
 namespace cidrel {
@@ -36,8 +38,10 @@ Status check_stored_settings(const Config& config, ReplicaIndex index,
   const Result<DirectoryIdentity> stored = read_directory_identity(*file_system, directory);
   if (!stored) return {};
   const std::string& name = config.replicas[index].name;
-  CIDREL_ASSIGN_OR_RETURN(const Membership membership,
-                          load_membership(config, name, stored->replica_count));
+  CIDREL_ASSIGN_OR_RETURN(const std::optional<Membership> loaded,
+                          load_directory_membership(config, name, state_machine, {}));
+  const Membership membership =
+      loaded ? *loaded : make_founding_membership(config, stored->replica_count);
   const Member* member = membership.find_member(name);
   const uint32_t replica_count = membership.get_voter_count();
   const DirectoryIdentity identity{config.cluster_id, member ? member->slot : index, replica_count};
@@ -45,6 +49,10 @@ Status check_stored_settings(const Config& config, ReplicaIndex index,
   if (!is_named &&
       (stored->cluster_id != config.cluster_id || stored->replica_index != identity.replica_index))
     return {};
+  if (replica_count == 0) {
+    return make_error("the file {} in {} is damaged, and no member answers to supply it",
+                      kMembershipFileName, directory);
+  }
   CIDREL_RETURN_IF_ERROR(
       check_directory_identity(directory, *stored, identity, membership.get_generation()));
   ClusterDefinition definition{list_replica_names(config), &state_machine};

@@ -9,6 +9,7 @@
 
 #include "cli/command.h"
 #include "cli/host_probes.h"
+#include "cli/membership_client.h"
 #include "cli/text_table.h"
 #include "config/config.h"
 #include "os/threads.h"
@@ -111,17 +112,25 @@ Result<Duration> check_disk(Report& report, const std::string& data_directory) {
   return median;
 }
 
-// Returns the round trip to the nearest majority, if one is reachable.
+// Returns the round trip to the nearest majority of the voters, if one is reachable. Before the
+// cluster runs, or without its key, all replicas of the file count as voters.
 std::optional<Duration> check_routes(Report& report, const Config& config) {
+  if (config.replicas.empty()) return std::nullopt;
+  const Result<Config> loaded = load_voter_config(config.path);
+  const Config& voter_config = loaded ? *loaded : config;
+  std::vector<NodeConfig> replicas = config.replicas;
+  for (const NodeConfig& voter : voter_config.replicas) {
+    if (!config.find_replica_index(voter.name)) replicas.push_back(voter);
+  }
   std::vector<Duration> round_trips;
-  for (const NodeConfig& replica : config.replicas) {
+  for (const NodeConfig& replica : replicas) {
     const Result<RouteMeasurement> route = measure_route(replica.address);
     if (!route) {
       report.add_finding(replica.name, route.get_error().message, true,
                          fmt::format("allow TCP and UDP to {}", replica.address));
       continue;
     }
-    round_trips.push_back(route->round_trip);
+    if (voter_config.find_replica_index(replica.name)) round_trips.push_back(route->round_trip);
     report.add_finding(
         replica.name,
         fmt::format("round trip {} us, MTU allows datagrams of {} bytes", route->round_trip / 1us,
@@ -131,7 +140,7 @@ std::optional<Duration> check_routes(Report& report, const Config& config) {
                     route->max_datagram_bytes));
   }
   std::ranges::sort(round_trips);
-  const size_t index = config.replicas.size() / 2;
+  const size_t index = voter_config.replicas.size() / 2;
   return index < round_trips.size() ? std::optional(round_trips[index]) : std::nullopt;
 }
 

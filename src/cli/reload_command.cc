@@ -2,7 +2,9 @@
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/membership_client.h"
 #include "config/config_changes.h"
+#include "node/membership_wait.h"
 
 namespace cidrel {
 namespace {
@@ -50,8 +52,7 @@ Status check_reload(const Config& config, const std::vector<std::string>& key_fi
     fmt::print("{}: not applied, because in its own file {}\n", node.name, difference);
   }
 
-  const NodeKind kind =
-      config.find_replica_index(node.name) ? NodeKind::kReplica : NodeKind::kProxy;
+  const NodeKind kind = node.is_replica() ? NodeKind::kReplica : NodeKind::kProxy;
   SettingValues actual = response.value("reloadable_settings", SettingValues());
   SettingValues expected = list_reloadable_settings(config, kind);
   actual["the key ring"] = response.at("key_fingerprints").dump();
@@ -70,16 +71,25 @@ KeyScope get_required_scope(const Config& config, const std::vector<std::string>
 }
 
 // Has the replicas pass the reload to `proxy_names`, or to every proxy if that is empty. Returns
-// whether a majority will: then no such proxy reaches a quorum without it.
+// whether a majority of the voters will: then no such proxy reaches a quorum without it.
 bool relay_reload(const Config& config, uint64_t reload_id,
                   const std::vector<std::string>& proxy_names) {
   // It fails on a proxy's host, which lacks the cluster key.
   const auto client = AdminClient::create(config);
   if (!client) return false;
+  const Result<Config> voter_config = load_voter_config(config.path);
+  if (!voter_config) return false;
+  // A learner may vote by the time that the proxy returns.
+  std::vector<NodeConfig> replicas = voter_config->replicas;
+  const auto voter_count = std::ssize(replicas);
+  for (const NodeConfig& replica : config.replicas) {
+    if (!voter_config->find_replica_index(replica.name)) replicas.push_back(replica);
+  }
   const auto results =
-      (*client)->call_all(config.replicas, "relay_reload",
+      (*client)->call_all(replicas, "relay_reload",
                           {{"reload_id", reload_id}, {"proxies", proxy_names}}, kRelayTimeout);
-  return std::ranges::count_if(results, &Result<nlohmann::json>::is_ok) > std::ssize(results) / 2;
+  return std::count_if(results.begin(), results.begin() + voter_count,
+                       std::mem_fn(&Result<nlohmann::json>::is_ok)) > voter_count / 2;
 }
 
 Status reload_nodes(const ReloadArguments& arguments) {
@@ -113,7 +123,9 @@ Status reload_nodes(const ReloadArguments& arguments) {
                        : results[index].get_error();
     if (status) continue;
     const bool is_refused = status.get_error().error_number == ECONNREFUSED;
-    if (is_refused && survey[index].refusal == Refusal::kActive) {
+    if (status.get_error().error_number == kNeedlessReloadError) {
+      fmt::print("{}: not a member; it rereads its files while it waits\n", node.name);
+    } else if (is_refused && survey[index].refusal == Refusal::kActive) {
       failures += fmt::format("\n  {}: {}", node.name, get_node_reason(survey[index].status));
     } else if (is_refused && survey[index].refusal == Refusal::kStopped && is_for_all_nodes) {
       fmt::print("{}: down; it reads its files when it starts{}\n", node.name,

@@ -33,6 +33,19 @@ std::vector<NodeConfig> list_member_configs(const Config& config,
   return nodes;
 }
 
+Config add_member_tables(Config config, const Membership& membership) {
+  for (const Member& member : membership.list_members()) {
+    if (!config.find_replica_index(member.name))
+      config.replicas.push_back(find_member_config(config, member));
+  }
+  return config;
+}
+
+bool begins_with_voters(const Config& config, const Membership& membership) {
+  return list_member_names(make_founding_membership(config, membership.get_voter_count()).voters) ==
+         list_member_names(membership.voters);
+}
+
 std::vector<NodeConfig> list_slot_configs(const Config& config, const Membership& membership) {
   std::vector<NodeConfig> nodes(kMaxMembers);
   for (const Member& member : membership.list_members())

@@ -14,6 +14,10 @@ Membership make_founding_membership(const Config& config, uint32_t founder_count
 NodeConfig find_member_config(const Config& config, const Member& member);
 std::vector<NodeConfig> list_member_configs(const Config& config,
                                             const std::vector<Member>& members);
+// Returns `config` with a table for each member that it lacks, after its own.
+Config add_member_tables(Config config, const Membership& membership);
+// Whether `membership` has the first replicas of the file as its voters, in that order.
+bool begins_with_voters(const Config& config, const Membership& membership);
 // Indexed by MemberSlot. An unused slot has no name.
 std::vector<NodeConfig> list_slot_configs(const Config& config, const Membership& membership);
 

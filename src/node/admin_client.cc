@@ -17,7 +17,7 @@ Result<KeyRing> load_cluster_key_ring(const Config& config, KeyScope scope) {
 
 bool requires_agreement(std::string_view method) {
   return method != "status" && method != "metrics" && method != "fault" &&
-         method != kMembershipMethod;
+         method != kMembershipMethod && method != kOfferMembershipMethod;
 }
 
 AdminClient::AdminClient(const KeyRing& key_ring, ClusterSettings settings)

@@ -120,8 +120,7 @@ std::optional<ByteView> AgreementGate::admit_message(MonotonicTime now, PeerId s
   } else if (is_member(source)) {
     agreement_time_ = now;
     peer.announcement_interval = {};
-    if (now >= next_silence_check_time_) [[unlikely]]
-      announce_to_silent_members(now);
+    poll(now);
   }
   if ((!is_agreed || (is_proxy(source) && peer.name.empty())) && now >= peer.next_announcement_time)
       [[unlikely]] {
@@ -163,17 +162,34 @@ void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& 
   if (bool is_exit = false; reader.read(is_exit) && is_exit) {
     if (exited_proxies_.size() == kMaxExitCount) exited_proxies_.erase(exited_proxies_.begin());
     exited_proxies_.push_back(peer.instance_id);
+    peer.has_exited = true;
   }
   peer.name = std::move(announcement.name);
   peer.zone = std::move(announcement.zone);
   ByteView encoded_membership;
-  if (compare_settings(now, source, peer, announcement.settings) && is_member(source) &&
+  if (compare_settings(now, source, peer, announcement.settings) &&
       reader.read(encoded_membership)) {
     const std::optional<Membership> membership = decode_membership(encoded_membership);
-    if (membership && membership->supersedes(get_membership()))
+    if (membership && is_proxy(source)) {
+      adopt_founding_versions(*membership);
+    } else if (membership && membership->supersedes(get_membership())) {
       parameters_.handle_membership(*membership);
+    }
   }
   if (announcement.needs_answer) send_announcement(source, false);
+}
+
+// Release 0.4.0 stored no Membership on a replaced disk, so only a proxy may still have the
+// versions of generation 0. Unless they are 1, a member has told them to it.
+void AgreementGate::adopt_founding_versions(const Membership& proxy_membership) const {
+  if (!parameters_.is_replica || get_membership().get_generation() > 0 ||
+      get_membership().versions != Versions() || proxy_membership.get_generation() > 0 ||
+      proxy_membership.versions.cluster != kFirstFoundingClusterVersion) {
+    return;
+  }
+  Membership membership = get_membership();
+  membership.versions = proxy_membership.versions;
+  parameters_.handle_membership(membership);
 }
 
 bool AgreementGate::compare_settings(MonotonicTime now, PeerId source, Peer& peer,
@@ -247,6 +263,27 @@ std::vector<std::string> AgreementGate::list_active_replicas(MonotonicTime now) 
     }
   }
   return replicas;
+}
+
+std::vector<AgreementGate::SilentNode> AgreementGate::list_silent_nodes(MonotonicTime now) const {
+  std::vector<SilentNode> nodes;
+  const std::vector<std::string> active_replicas = list_active_replicas(now);
+  for (const Member& member : get_membership().list_members()) {
+    if (member.name != parameters_.name && std::ranges::count(active_replicas, member.name) == 0)
+      nodes.push_back({member.name, parameters_.get_peer_address(PeerId{member.slot})});
+  }
+  std::map<std::string_view, const Peer*> by_address;
+  for (const auto& [id, peer] : peers_) {
+    if (!is_proxy(PeerId{id}) || !(peer.is_listed() || peer.has_exited)) continue;
+    const Peer*& newest = by_address[peer.address];
+    if (newest == nullptr || peer.last_receive_time > newest->last_receive_time) newest = &peer;
+  }
+  for (const auto& [address, peer] : by_address) {
+    const Duration silence = now - peer->last_receive_time;
+    if (silence > kActivityTimeout && silence <= kProxyRetention)
+      nodes.push_back({peer->name, peer->address});
+  }
+  return nodes;
 }
 
 std::vector<AgreementGate::KnownProxy> AgreementGate::list_proxies(MonotonicTime now,

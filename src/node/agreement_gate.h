@@ -49,6 +49,11 @@ class AgreementGate final : public MessageSender {
     std::string instance_id;
   };
 
+  struct SilentNode {
+    std::string name;
+    std::string address;
+  };
+
   AgreementGate(Parameters parameters, MessageSender& transport);
 
   const Membership& get_membership() const { return parameters_.membership; }
@@ -58,6 +63,12 @@ class AgreementGate final : public MessageSender {
   void set_membership(const Membership& membership);
   // When a member's message last passed.
   MonotonicTime get_agreement_time() const { return agreement_time_; }
+
+  // Call it at least every second. A member whose peers have all forgotten it gets no message.
+  void poll(MonotonicTime now) {
+    if (now >= next_silence_check_time_) [[unlikely]]
+      announce_to_silent_members(now);
+  }
 
   // `message` is at least kFingerprintBytes below kMaxMessageBytes.
   void send(PeerId destination, ByteView message) override;
@@ -85,6 +96,9 @@ class AgreementGate final : public MessageSender {
   std::string_view get_peer_zone(PeerId peer) const;
   // The members that have sent to this node within kActivityTimeout, whatever their settings.
   std::vector<std::string> list_active_replicas(MonotonicTime now) const;
+  // The other members that are not active, and the proxies that have been silent for between
+  // kActivityTimeout and kProxyRetention, also after an exit.
+  std::vector<SilentNode> list_silent_nodes(MonotonicTime now) const;
 
   static bool is_announcement(ByteView bytes);
 
@@ -99,6 +113,7 @@ class AgreementGate final : public MessageSender {
     Duration announcement_interval{};
     std::string mismatch;
     MonotonicTime mismatch_expiry_time;
+    bool has_exited = false;
 
     // False for a load generator, and for a proxy that has exited.
     bool is_listed() const { return name.empty() || !zone.empty(); }
@@ -111,6 +126,7 @@ class AgreementGate final : public MessageSender {
   Peer& find_or_add_peer(PeerId source);
   void send_announcement(PeerId destination, bool needs_answer);
   void handle_announcement(MonotonicTime now, PeerId source, Peer& peer, ByteView bytes);
+  void adopt_founding_versions(const Membership& proxy_membership) const;
   // Returns whether they agree.
   bool compare_settings(MonotonicTime now, PeerId source, Peer& peer,
                         const ClusterSettings& settings) const;

@@ -3,8 +3,9 @@
 #include <thread>
 
 #include "config/member_config.h"
-#include "disk/posix_file_system.h"
-#include "node/membership_file.h"
+#include "config/secrets.h"
+#include "node/fault_file.h"
+#include "node/fault_injector.h"
 
 namespace cidrel {
 
@@ -36,16 +37,26 @@ std::optional<Membership> discover_membership(RpcClient& client, const Config& c
   return is_unanimous ? newest : std::nullopt;
 }
 
-Result<Membership> load_membership(const Config& config, std::string_view name,
-                                   uint32_t founder_count) {
-  CIDREL_ASSIGN_OR_RETURN(const NodeConfig node, config.find_node(name));
-  CIDREL_ASSIGN_OR_RETURN(const std::optional<Membership> stored,
-                          read_membership(*create_posix_file_system(), node.data_directory));
-  if (stored && stored->get_generation() > 0) return *stored;
-  // The directory's identity and BootstrapRecord compare the file with the founders.
-  Membership membership = stored.value_or(Membership{});
-  membership.voters = make_founding_membership(config, founder_count).voters;
-  return membership;
+Result<Membership> decode_membership_offer(ByteView request, std::string_view name) {
+  ByteReader reader(request);
+  std::string receiver;
+  std::optional<Membership> membership;
+  if (reader.read(receiver)) membership = decode_membership(reader.get_remainder());
+  if (!membership) return make_error("the request of {} bytes is malformed", request.size());
+  if (receiver != name) return make_error("this is {}, not {:?}", name, receiver);
+  return *std::move(membership);
+}
+
+Result<std::optional<Membership>> discover_at_start(const Config& config, const std::string& name) {
+  CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring,
+                          load_cluster_key_ring(config, KeyScope::kCluster));
+  RpcClient client(key_ring);
+  client.limit_packet_size(config.network.datagram_bytes);
+  // The FaultInjector reports an unreadable file.
+  const Result<FaultPlan> plan = config.enable_faults ? read_fault_file(config) : FaultPlan();
+  return discover_membership(client, config, kDiscoveryTimeout, [&](const std::string& peer) {
+    return !plan || permits_call(*plan, name, peer, kDiscoveryTimeout);
+  });
 }
 
 }  // namespace cidrel

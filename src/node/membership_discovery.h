@@ -12,6 +12,8 @@
 namespace cidrel {
 
 inline constexpr std::string_view kMembershipMethod = "membership";
+// Takes the name of the called node and a Membership. See MembershipPusher.
+inline constexpr std::string_view kOfferMembershipMethod = "offer_membership";
 inline constexpr Duration kDiscoveryTimeout = 500ms;
 
 // Whether the replica with that name may be called. An empty function admits all.
@@ -23,9 +25,11 @@ std::optional<Membership> discover_membership(RpcClient& client, const Config& c
                                               Duration timeout = kDiscoveryTimeout,
                                               const ReplicaFilter& filter = {});
 
-// Returns what the data directory of the replica `name` and the file say together. Without a stored
-// generation, that is generation 0 with `founder_count` voters, which may lack `name`.
-Result<Membership> load_membership(const Config& config, std::string_view name,
-                                   uint32_t founder_count);
+// Returns the Membership in a request of kOfferMembershipMethod, if that is for the node `name`.
+Result<Membership> decode_membership_offer(ByteView request, std::string_view name);
+
+// discover_membership() for the node `name` before it runs, with its keys and the faults in the
+// fault file.
+Result<std::optional<Membership>> discover_at_start(const Config& config, const std::string& name);
 
 }  // namespace cidrel

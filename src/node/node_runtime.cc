@@ -1,6 +1,5 @@
 #include "node/node_runtime.h"
 
-#include <poll.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -17,12 +16,13 @@
 #include "net/thread_task_runner.h"
 #include "node/admin_client.h"
 #include "node/agreement_gate.h"
-#include "node/fault_file.h"
 #include "node/json_log_writer.h"
 #include "node/json_text.h"
 #include "node/loop_placement.h"
 #include "node/loop_stall_monitor.h"
 #include "node/membership_discovery.h"
+#include "node/membership_pusher.h"
+#include "node/membership_wait.h"
 #include "node/metric_snapshot.h"
 #include "node/metrics_endpoint.h"
 #include "node/proxy_registry.h"
@@ -65,9 +65,7 @@ Status check_same_cluster(const Config& running, const Config& reloaded,
     return make_error("{}: cluster_id changed from {} to {}", running.path, running.cluster_id,
                       reloaded.cluster_id);
   }
-  if (membership.get_generation() == 0 &&
-      list_member_names(make_founding_membership(reloaded, membership.get_voter_count()).voters) !=
-          list_member_names(membership.voters)) {
+  if (membership.get_generation() == 0 && !begins_with_voters(reloaded, membership)) {
     return make_error("{}: the founding replicas' names or order changed; only their addresses may",
                       running.path);
   }
@@ -88,7 +86,8 @@ Result<ClusterSettings> load_cluster_settings(const Config& config, std::string_
 // Every administrative method is audited, except those that only report.
 std::string_view get_audit_action(std::string_view method, bool is_administrative) {
   if (method == "checkpoint.pin") return "copy_checkpoint";
-  const bool is_report = method == "status" || method == "metrics" || method.starts_with("get_");
+  const bool is_report = method == "status" || method == "metrics" || method.starts_with("get_") ||
+                         method == kOfferMembershipMethod;
   return is_administrative && !is_report ? method : "";
 }
 
@@ -109,13 +108,18 @@ class NodeRuntime::Implementation {
     set_audit_sink(log_writer_.get_audit_sink());
   }
 
-  Status open_components(std::optional<uint32_t> founder_count) {
-    CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config_, key_scope_));
+  Status open_components(const std::optional<Membership>& stored) {
     CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node_.address));
-    if (kind_ == NodeKind::kReplica) {
-      CIDREL_ASSIGN_OR_RETURN(membership_, wait_for_membership(key_ring, address, founder_count));
+    if (stored && stored->find_member(node_.name)) {
+      membership_ = *stored;
+    } else if (kind_ == NodeKind::kReplica) {
+      CIDREL_ASSIGN_OR_RETURN(membership_, wait_for_membership(reloaded_config_, node_.name,
+                                                               stored.value_or(membership_),
+                                                               address, signal_descriptor_.get()));
     }
-    const std::vector<NodeConfig> members = list_slot_configs(config_, membership_);
+    CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring,
+                            load_cluster_key_ring(reloaded_config_, key_scope_));
+    const std::vector<NodeConfig> members = list_slot_configs(reloaded_config_, membership_);
     if (const auto pool = choose_core_pool(config_, node_, count_available_cores()))
       pool_member_ = std::make_unique<PoolMember>(*pool);
     CIDREL_ASSIGN_OR_RETURN(loop_,
@@ -173,6 +177,8 @@ class NodeRuntime::Implementation {
     if (kind_ == NodeKind::kReplica) {
       proxy_registry_.emplace(node_.data_directory, *gate_, *runner_factory_,
                               read_monotonic_time());
+      membership_pusher_.emplace(node_.name, *gate_, *transport_, *fault_injector_,
+                                 *runner_factory_, read_monotonic_time());
       reload_relay_.emplace(node_.data_directory, *gate_, *runner_factory_);
       rpc_server_->register_method(kMembershipMethod, [this](ByteView) -> Result<Bytes> {
         return encode_values(copy_membership());
@@ -216,10 +222,12 @@ class NodeRuntime::Implementation {
       const ClockReading now = clock_.read();
       const MonotonicTime wake_time = service_->poll(now);
       if (proxy_registry_) proxy_registry_->save_changes(now.monotonic);
+      gate_->poll(now.monotonic);
+      if (membership_pusher_) membership_pusher_->poll(now.monotonic);
       discover_if_isolated(now.monotonic);
       const MonotonicTime transport_time = transport_->finish_iteration(now.monotonic);
       stall_monitor_.record_iteration(now.monotonic, wake_time);
-      return std::min(wake_time, transport_time);
+      return std::min({wake_time, transport_time, now.monotonic + kDiscoveryInterval});
     });
     if (kind_ == NodeKind::kProxy) gate_->announce_exit();
     transport_->flush_messages();
@@ -301,47 +309,25 @@ class NodeRuntime::Implementation {
     return membership_;
   }
 
-  // Blocks. Injected faults apply, also before `fault_injector_` exists.
-  std::optional<Membership> ask_replicas(RpcClient& client, const Config& config) const {
-    FaultPlan plan;
-    if (fault_injector_) {
-      plan = fault_injector_->copy_plan();
-    } else if (config_.enable_faults) {
-      if (const Result<FaultPlan> stored = read_fault_file(config_)) plan = *stored;
+  // Blocks. Returns the last reloaded file, with every replica that this node can name.
+  Config collect_discovery_tables() {
+    std::unique_lock lock(reload_mutex_);
+    Config config = add_member_tables(reloaded_config_, copy_membership());
+    lock.unlock();
+    // A node that was cut off during a move may know the new members only from its present file.
+    if (const Result<Config> file = load_config(config_.path);
+        file && file->cluster_id == config.cluster_id) {
+      for (const NodeConfig& replica : file->replicas) {
+        if (!config.find_replica_index(replica.name)) config.replicas.push_back(replica);
+      }
     }
-    return discover_membership(client, config, kDiscoveryTimeout, [&](const std::string& name) {
-      return permits_call(plan, node_.name, name, kDiscoveryTimeout);
-    });
-  }
-
-  // An empty directory asks first, because the file may list more than the founders.
-  Result<Membership> wait_for_membership(const KeyRing& key_ring, const SocketAddress& address,
-                                         std::optional<uint32_t> founder_count) {
-    CIDREL_ASSIGN_OR_RETURN(
-        Membership stored,
-        load_membership(config_, node_.name, founder_count.value_or(kMaxReplicas)));
-    if (stored.find_member(node_.name) && (founder_count || stored.get_generation() > 0))
-      return stored;
-    RpcClient client(key_ring);
-    client.limit_packet_size(config_.network.datagram_bytes);
-    std::unique_ptr<RpcServer> server;
-    for (pollfd signals{signal_descriptor_.get(), POLLIN, 0}; signals.revents == 0;
-         ::poll(&signals, 1, kDiscoveryInterval / 2ms)) {
-      Membership membership = ask_replicas(client, config_).value_or(stored);
-      if (membership.find_member(node_.name)) return membership;
-      if (server) continue;
-      const std::string reason = fmt::format(
-          "{0} is not a member, or reaches none; it waits for `cidrel member add {0}`", node_.name);
-      log_event(LogLevel::kWarning, "not_a_member", "{}", reason);
-      CIDREL_ASSIGN_OR_RETURN(server, RpcServer::create(address, key_ring));
-      server->refuse_calls(reason);
-    }
-    return make_error("{} was stopped before it became a member", node_.name);
+    return config;
   }
 
   void discover_if_isolated(MonotonicTime now) {
     if (now - kDiscoveryInterval < std::max(discovery_time_, gate_->get_agreement_time()) ||
-        (kind_ == NodeKind::kReplica && config_.replicas.size() == 1)) [[likely]] {
+        (kind_ == NodeKind::kReplica && config_.replicas.size() == 1 &&
+         gate_->get_membership().get_generation() == 0)) [[likely]] {
       return;
     }
     discovery_time_ = kNever;
@@ -352,15 +338,11 @@ class NodeRuntime::Implementation {
         [this, discovered, key_ring = transport_->get_key_ring()] {
           RpcClient client(key_ring);
           client.limit_packet_size(transport_->get_probed_size());
-          std::unique_lock lock(reload_mutex_);
-          Config config = reloaded_config_;
-          lock.unlock();
-          // The file may list only the voters of a lost region.
-          for (const Member& member : copy_membership().list_members()) {
-            if (!config.find_replica_index(member.name))
-              config.replicas.push_back(find_member_config(config, member));
-          }
-          *discovered = ask_replicas(client, config);
+          const FaultPlan plan = fault_injector_->copy_plan();
+          *discovered = discover_membership(
+              client, collect_discovery_tables(), kDiscoveryTimeout, [&](const std::string& peer) {
+                return permits_call(plan, node_.name, peer, kDiscoveryTimeout);
+              });
         },
         [this, discovered] {
           discovery_time_ = read_monotonic_time();
@@ -375,6 +357,18 @@ class NodeRuntime::Implementation {
                                 gate_->get_agreement_time() == MonotonicTime::min() &&
                                 membership.get_voter_count() < own.get_voter_count();
     if (membership.supersedes(own) || corrects_guess) service_->handle_membership(membership);
+  }
+
+  // On a thread of the RPC server. A node that a member has ever agreed with needs no offer.
+  Result<Bytes> receive_offer(ByteView request) {
+    CIDREL_ASSIGN_OR_RETURN(const Membership membership,
+                            decode_membership_offer(request, node_.name));
+    CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(*loop_, kAdminTimeout, [this, membership] {
+      if (gate_->get_agreement_time() == MonotonicTime::min())
+        offer_discovered_membership(membership);
+      return Status();
+    }));
+    return Bytes();
   }
 
   // Blocks, and needs `reload_mutex_`.
@@ -529,6 +523,8 @@ class NodeRuntime::Implementation {
   void register_common_methods() {
     register_json_method("status", [this](const json&) { return fetch_status(kAdminTimeout); });
     register_json_method("reach_member", std::bind_front(&Implementation::reach_member, this));
+    rpc_server_->register_admin_method(kOfferMembershipMethod,
+                                       std::bind_front(&Implementation::receive_offer, this));
     // Its only effect is the audit event.
     register_json_method("backup", [](const json&) { return json::object(); });
     register_json_method("metrics", [this](const json&) -> Result<json> {
@@ -547,7 +543,8 @@ class NodeRuntime::Implementation {
       CIDREL_ASSIGN_OR_RETURN(json response, fetch_status(kAdminTimeout));
       response["running_settings"] = list_startup_settings(config_, node_.name);
       response["file_settings"] = list_startup_settings(config, node_.name);
-      response["reloadable_settings"] = list_reloadable_settings(config, kind_);
+      response["reloadable_settings"] =
+          list_reloadable_settings(add_member_tables(config, copy_membership()), kind_);
       return response;
     });
     register_json_method("fault", [this](const json& request) -> Result<json> {
@@ -670,6 +667,7 @@ class NodeRuntime::Implementation {
   std::optional<FaultInjector> fault_injector_;
   std::optional<ReplicaDirectory> replica_directory_;
   std::optional<ProxyRegistry> proxy_registry_;
+  std::optional<MembershipPusher> membership_pusher_;
   std::optional<ReloadRelay> reload_relay_;
   std::optional<ReloadListener> reload_listener_;
   std::unique_ptr<TaskRunner> reload_runner_;
@@ -677,10 +675,9 @@ class NodeRuntime::Implementation {
   std::unique_ptr<TaskRunner> discovery_runner_;
 };
 
-Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const Config& config,
-                                                         std::string_view name,
-                                                         const StateMachine& state_machine,
-                                                         std::optional<uint32_t> founder_count) {
+Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(
+    const Config& config, std::string_view name, const StateMachine& state_machine,
+    const std::optional<Membership>& membership) {
   CIDREL_ASSIGN_OR_RETURN(NodeConfig node, config.find_node(name));
   CIDREL_ASSIGN_OR_RETURN(ClusterSettings settings,
                           load_cluster_settings(config, name, state_machine));
@@ -689,7 +686,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const Config& config,
   auto implementation = std::make_unique<Implementation>(
       config, std::move(node), std::move(settings), get_supported_versions(state_machine),
       std::move(signal_descriptor));
-  CIDREL_RETURN_IF_ERROR(implementation->open_components(founder_count));
+  CIDREL_RETURN_IF_ERROR(implementation->open_components(membership));
   return std::unique_ptr<NodeRuntime>(new NodeRuntime(std::move(implementation)));
 }
 

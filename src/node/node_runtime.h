@@ -61,11 +61,12 @@ class NodeRuntime {
 
   // Binds the sockets of the node `name`. It also blocks the handled signals, ignores SIGPIPE,
   // raises the open-file limit and installs the log sink, so call it before starting any thread.
-  // A replica's `founder_count` is that of its directory's identity, if it has one. The call waits
-  // while the replica is not a member.
+  // A replica's `membership` is that of its directory. Unless that has the replica, the call waits
+  // for one that does. Without any, the replica assumes the founders of its file if no peer
+  // answers.
   static Result<std::unique_ptr<NodeRuntime>> create(
       const Config& config, std::string_view name, const StateMachine& state_machine,
-      std::optional<uint32_t> founder_count = kMaxReplicas);
+      const std::optional<Membership>& membership = std::nullopt);
   ~NodeRuntime();
 
   // As at the start; a reload does not change them.

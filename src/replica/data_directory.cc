@@ -66,6 +66,11 @@ Status write_directory_identity(FileSystem& file_system, const std::string& dire
                              encode_values(identity));
 }
 
+Status remove_directory_identity(FileSystem& file_system, const std::string& directory) {
+  CIDREL_RETURN_IF_ERROR(file_system.remove_file(join_path(directory, kIdentityFileName)));
+  return file_system.sync_directory(directory);
+}
+
 Status check_directory_identity(const std::string& directory, DirectoryIdentity stored,
                                 const DirectoryIdentity& identity, uint32_t generation) {
   if (generation > 0) stored.replica_count = identity.replica_count;

@@ -34,6 +34,9 @@ Status create_empty_directory(FileSystem& file_system, const std::string& direct
 Status write_directory_identity(FileSystem& file_system, const std::string& directory,
                                 const DirectoryIdentity& identity);
 
+// Durably. The next claim gives the directory another.
+Status remove_directory_identity(FileSystem& file_system, const std::string& directory);
+
 // Refuses a directory of another cluster, replica or format version, and one with foreign content.
 // An empty or missing one gets the identity, and nothing that would let it found a cluster.
 Status claim_data_directory(FileSystem& file_system, const std::string& directory,

@@ -11,6 +11,35 @@ namespace {
 
 constexpr Duration kStoreRetryInterval = 200ms;
 constexpr Duration kSourceTimeout = 1s;
+constexpr Duration kReadinessCheckInterval = 100ms;
+
+// A Replica knows neither that it is suspended nor, while it is a pending voter, the voters.
+class MemberMetricSink final : public MetricSink {
+ public:
+  MemberMetricSink(MetricSink& sink, bool is_suspended, uint32_t voter_count)
+      : sink_(sink), is_suspended_(is_suspended), voter_count_(voter_count) {}
+
+  void add_gauge(const MetricName& name, double value) override {
+    const bool is_role = name.name == "replica_is_normal" || name.name == "replica_is_leader" ||
+                         name.name == "replica_can_replace_leader";
+    if (is_role && is_suspended_) value = 0;
+    sink_.add_gauge(name, name.name == "configured_replicas" ? voter_count_ : value);
+  }
+  void add_counter(const MetricName& name, uint64_t value) override {
+    sink_.add_counter(name, value);
+  }
+  void add_histogram(const MetricName& name, const Histogram& histogram) override {
+    sink_.add_histogram(name, histogram);
+  }
+  void add_duration_counter(const MetricName& name, Duration value) override {
+    sink_.add_duration_counter(name, value);
+  }
+
+ private:
+  MetricSink& sink_;
+  const bool is_suspended_;
+  const uint32_t voter_count_;
+};
 
 }  // namespace
 
@@ -31,24 +60,93 @@ Result<std::unique_ptr<GenerationManager>> GenerationManager::open(Parameters pa
   CIDREL_ASSIGN_OR_RETURN(EntryTokenFiles token_files,
                           EntryTokenFiles::open(file_system, parameters.directory, is_disk_intact,
                                                 !identity.lacks_high_water_mark));
-  if (const Membership& membership = parameters.member.membership;
-      membership.get_generation() > 0) {
-    CIDREL_ASSIGN_OR_RETURN(const auto stored, read_membership(file_system, parameters.directory));
-    if (!stored || !stored->is_same_generation(membership))
-      CIDREL_RETURN_IF_ERROR(write_membership(file_system, parameters.directory, membership));
-  }
   std::unique_ptr<GenerationManager> manager(
       new GenerationManager(std::move(parameters), std::move(token_files)));
   manager->is_founding_ = restored.metadata.is_newly_formatted();
+  CIDREL_RETURN_IF_ERROR(manager->record_initial_membership(restored));
+  const bool is_complete = restored.metadata.is_complete();
+  manager->awaits_confirmation_ = manager->may_have_later_voters(restored);
   manager->build_replica(std::move(restored), now);
+  manager->is_provisional_ =
+      !is_complete && manager->replica_->get_log().get_last_index() == LogIndex{};
   return manager;
+}
+
+Status GenerationManager::record_initial_membership(const RestoredReplica& restored) {
+  CIDREL_ASSIGN_OR_RETURN(const std::optional<Membership> stored,
+                          read_membership(parameters_.file_system, parameters_.directory));
+  is_stored_ = stored.has_value();
+  if (membership_.get_generation() > 0) {
+    if (stored && stored->is_same_generation(membership_)) return {};
+    is_stored_ = true;
+    return write_membership(parameters_.file_system, parameters_.directory, membership_);
+  }
+  if (stored || is_founding_ || get_generation(restored.metadata.view) > 0) return {};
+  if (membership_.versions == Versions()) {
+    membership_.versions = parameters_.infer_versions(restored);
+    // Otherwise it is a guess so far.
+    if (membership_.versions == Versions()) return {};
+    CIDREL_RETURN_IF_ERROR(
+        check_version_support(membership_.versions, parameters_.member.supported_versions));
+    parameters_.member.publish_membership(membership_);
+  }
+  store_time_ = MonotonicTime::min();
+  return {};
+}
+
+// No peer vouches for a sole voter's disk. If that disk may be an old one, the file's further
+// replicas may be the voters of a generation that it has forgotten.
+bool GenerationManager::may_have_later_voters(const RestoredReplica& restored) const {
+  const ReplicaIdentity& identity = parameters_.identity;
+  return membership_.get_voter_count() == 1 &&
+         membership_.find_voter_index(parameters_.member.name) &&
+         !parameters_.member.unknown_replicas.empty() && restored.metadata.is_complete() &&
+         (identity.disk_trust == DiskTrust::kCopied ||
+          (identity.disk_trust == DiskTrust::kOriginal && identity.lacks_high_water_mark &&
+           !parameters_.trusts_rebooted_disks));
+}
+
+// A ready replica has a serving majority of its generation, so that is no wrong guess.
+void GenerationManager::confirm_initial_membership(MonotonicTime now) {
+  readiness_check_time_ = now + kReadinessCheckInterval;
+  const ReplicaStatus status = replica_->get_status();
+  if ((status.state != ReplicaState::kNormal && status.state != ReplicaState::kLearning) ||
+      !status.reason.empty()) {
+    return;
+  }
+  is_provisional_ = false;
+  if (!is_stored_) store_time_ = std::min(store_time_, now);
+  readiness_check_time_ = kNever;
+}
+
+Status GenerationManager::confirm_disk(ClockReading now) {
+  if (!std::exchange(awaits_confirmation_, false)) return replica_->confirm_disk(now);
+  log_event(LogLevel::kWarning, "disk_confirmed",
+            "the operator confirms that the disk was not rolled back");
+  return {};
+}
+
+void GenerationManager::report_metrics(MetricSink& sink) const {
+  MemberMetricSink member_sink(sink, is_suspended(), membership_.get_voter_count());
+  replica_->report_metrics(member_sink);
 }
 
 ReplicaStatus GenerationManager::get_status() const {
   ReplicaStatus status = replica_->get_status();
-  if (is_suspended()) {
+  if (awaits_confirmation_) {
+    status.disk_state = DiskState::kUnregistered;
+    status.unconfirmed_replicas = get_mask(0);
+    status.awaits_disk_confirmation = true;
+    status.reason = fmt::format(
+        "this disk has rebooted or is a copy, and its only voter is {}, but the file also lists "
+        "{}, which may have become voters since; start those. If the disk was not rolled back, run "
+        "`cidrel confirm-disk`, or delete their tables and restart",
+        parameters_.member.name, fmt::join(parameters_.member.unknown_replicas, ", "));
+  } else if (is_suspended()) {
     status.state = ReplicaState::kLearning;
     status.is_leader = false;
+    // They have the indexes of another generation.
+    status.unconfirmed_replicas = status.awaited_shutdown_peers = 0;
     status.reason = needs_rebuild_ ? store_error_
                                    : fmt::format(
                                          "the list of members of generation {} is not on "
@@ -66,6 +164,8 @@ Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
   if (!is_suspended()) {
     wake_time = replica_->poll(now);
     offer_own_knowledge();
+    if (now.monotonic >= readiness_check_time_) [[unlikely]]
+      confirm_initial_membership(now.monotonic);
   }
   if (!offer_ && store_time_ == kNever && role_ != MemberRole::kPendingVoter) [[likely]]
     return wake_time;
@@ -137,8 +237,16 @@ Status GenerationManager::adopt_offer() {
   const Member& own_member = *membership_.find_member(name);
   // An empty directory may have taken its ID from an outdated list.
   if (member == nullptr || member->slot != own_member.slot ||
-      (member->get_id() != own_member.get_id() &&
+      (member->get_id() != own_member.get_id() && !is_provisional_ &&
        replica_->get_log().get_last_index() != LogIndex{})) {
+    if (is_provisional_ && (member != nullptr || membership_.get_generation() == 0)) {
+      correction_ = next;
+      return Error{
+          fmt::format("{} began on an empty directory in slot {}, which generation {} does "
+                      "not give it; it starts again",
+                      name, own_member.slot, next.get_generation()),
+          EIDRM};
+    }
     return Error{
         fmt::format("this data directory belongs to no member of generation {}. To join as "
                     "{}, run `cidrel member add`, and start with an empty one",
@@ -153,6 +261,7 @@ Status GenerationManager::adopt_offer() {
               fmt::join(list_member_names(next.voters), ", "), next.versions.cluster,
               next.versions.execution);
     prefers_previous_voters_ = true;
+    awaits_confirmation_ = false;
   }
   needs_rebuild_ |= !next.is_same_generation(membership_) || role_ == MemberRole::kSuspended;
   membership_ = std::move(next);
@@ -166,6 +275,7 @@ void GenerationManager::store_membership(MonotonicTime now) {
   const Status status =
       write_membership(parameters_.file_system, parameters_.directory, membership_);
   store_time_ = status ? kNever : now + kStoreRetryInterval;
+  is_stored_ |= status.is_ok();
   if (!status && store_error_.empty())
     log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
   store_error_ = status ? "" : status.get_error().message;

@@ -19,6 +19,8 @@ struct MemberEnvironment {
   // Called before the first message under a new Membership. From then on, the owner must exchange
   // messages only with nodes of that generation and those versions.
   std::function<void(const Membership&)> publish_membership;
+  // The replicas in the member's file that `membership` lacks.
+  std::vector<std::string> unknown_replicas;
 };
 
 // Keeps a member in the newest generation that it knows of. It stores the Membership, and builds a
@@ -39,6 +41,8 @@ class GenerationManager {
     ReplicaIdentity identity;  // What the machine knows. The manager supplies the role.
     bool trusts_rebooted_disks = false;
     ReplicaFactory create_replica;
+    // See infer_logged_versions(). Only open() calls it.
+    std::function<Versions(const RestoredReplica&)> infer_versions;
   };
 
   static Result<std::unique_ptr<GenerationManager>> open(Parameters parameters,
@@ -49,8 +53,14 @@ class GenerationManager {
   Replica& get_replica() const { return *replica_; }
   const Membership& get_membership() const { return membership_; }
   // While true, the replica must get no message and no command.
-  bool is_suspended() const { return role_ == MemberRole::kSuspended || needs_rebuild_; }
+  bool is_suspended() const {
+    return role_ == MemberRole::kSuspended || needs_rebuild_ || awaits_confirmation_;
+  }
   ReplicaStatus get_status() const;
+  void report_metrics(MetricSink& sink) const;
+  // After an Error of poll(): the Membership under which the directory may start again, because it
+  // was empty and had taken its slot from a guess or an outdated list.
+  const std::optional<Membership>& get_correction() const { return correction_; }
 
   // Polls the replica. An Error is fatal: the member was removed, or lacks a version.
   Result<MonotonicTime> poll(ClockReading now);
@@ -58,12 +68,17 @@ class GenerationManager {
   void offer_membership(const Membership& membership);
   // Returns the tokens for a seal that makes this member a voter. Blocks.
   Result<EntryTokens> issue_tokens() { return token_files_.issue_tokens(random_); }
+  // See Replica::confirm_disk().
+  Status confirm_disk(ClockReading now);
   // See Replica::propose_seal(). The leader stays if it is among the new voters.
   Status propose_seal(ClockReading now, Membership next);
 
  private:
   GenerationManager(Parameters parameters, EntryTokenFiles token_files);
 
+  Status record_initial_membership(const RestoredReplica& restored);
+  bool may_have_later_voters(const RestoredReplica& restored) const;
+  void confirm_initial_membership(MonotonicTime now);
   bool is_own_log(const Membership& membership) const;
   void offer_own_knowledge();
   Status adopt_offer();
@@ -83,6 +98,12 @@ class GenerationManager {
   MonotonicTime store_time_ = kNever;
   std::string store_error_;
   bool is_founding_ = false;
+  bool is_stored_ = false;  // Whether the directory has any Membership.
+  // The directory was empty, and the replica has not been ready since.
+  bool is_provisional_ = false;
+  MonotonicTime readiness_check_time_;
+  std::optional<Membership> correction_;
+  bool awaits_confirmation_ = false;  // See may_have_later_voters().
   bool prefers_previous_voters_ = true;
   MonotonicTime source_time_;  // When a pending voter last had a source.
   std::unique_ptr<Replica> replica_;

@@ -79,9 +79,9 @@ bool merge_peer_fragments(PeerRpcClient& peers, ReplicaIndex peer, LogFragments&
 
 }  // namespace
 
-LogRepairer::LogRepairer(LogFragments fragments, const ReplicaIdentity& identity,
-                         PeerRpcClient& peers, TaskRunnerFactory& runner_factory)
-    : identity_(identity),
+LogRepairer::LogRepairer(LogFragments fragments, PeerList peer_list, PeerRpcClient& peers,
+                         TaskRunnerFactory& runner_factory)
+    : peer_list_(std::move(peer_list)),
       peers_(peers),
       fragments_(std::make_shared<const LogFragments>(fragments)),
       merged_(std::move(fragments)),
@@ -125,9 +125,8 @@ void LogRepairer::poll(MonotonicTime now, Replica& replica) {
   runner_->submit(
       [this] {
         for (bool has_gained = true; std::exchange(has_gained, false);) {
-          for (ReplicaIndex peer = 0; peer < identity_.replica_count; ++peer) {
-            has_gained |= peer != identity_.index && runner_->pause_for({}) &&
-                          merge_peer_fragments(peers_, peer, merged_);
+          for (const ReplicaIndex peer : peer_list_.list_peers()) {
+            has_gained |= runner_->pause_for({}) && merge_peer_fragments(peers_, peer, merged_);
           }
         }
         readable_index_ = merged_.find_readable_index();

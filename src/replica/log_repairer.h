@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/peer_order.h"
 #include "base/peer_rpc.h"
 #include "base/task_runner.h"
 #include "protocol/replica.h"
@@ -13,7 +14,8 @@ namespace cidrel {
 // For the ordering thread.
 class LogRepairer {
  public:
-  LogRepairer(LogFragments fragments, const ReplicaIdentity& identity, PeerRpcClient& peers,
+  // `peers` takes the indexes of `peer_list`.
+  LogRepairer(LogFragments fragments, PeerList peer_list, PeerRpcClient& peers,
               TaskRunnerFactory& runner_factory);
 
   void register_methods(RpcRegistry& registry);
@@ -23,7 +25,7 @@ class LogRepairer {
  private:
   std::shared_ptr<const LogFragments> get_fragments() const;
 
-  const ReplicaIdentity identity_;
+  const PeerList peer_list_;
   PeerRpcClient& peers_;
   MonotonicTime next_attempt_time_;  // kNever while an attempt runs, and after the last one.
   bool is_finished_ = false;

@@ -4,6 +4,7 @@
 
 #include "disk/data_layout.h"
 #include "protocol/log/wal_replay.h"
+#include "replica/logged_versions.h"
 #include "storage/transfer/transfer_messages.h"
 
 namespace cidrel {
@@ -105,7 +106,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   if (!restored.metadata.is_newly_formatted()) node->bootstrap_sequence_ = WalSequence{};
   if (!restored.fragments.keys.empty() || !restored.fragments.payloads.empty()) {
     node->log_repairer_
-        .emplace(std::move(restored.fragments), replica_identity, storage.peers,
+        .emplace(std::move(restored.fragments), peer_list, *node->router_,
                  environment.wal_runner_factory)
         .register_methods(environment.rpc_registry);
   }
@@ -123,11 +124,15 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
     return std::make_unique<Replica>(role, protocol, std::move(state), *node.router_, *node.wal_,
                                      *node.page_service_, *node.execution_, now);
   };
+  const auto infer_versions = [&](const RestoredReplica& state) {
+    return infer_logged_versions(storage.state_machine, storage.request_id_key, *node->storage_,
+                                 state, *node->stored_log_);
+  };
   CIDREL_ASSIGN_OR_RETURN(
       node->generations_,
       GenerationManager::open({member, storage.file_system, storage.directory, *node->wal_,
                                *node->execution_, *node->router_, peer_list, replica_identity,
-                               protocol.trust_rebooted_disks, create_replica},
+                               protocol.trust_rebooted_disks, create_replica, infer_versions},
                               std::move(restored), read_clock()));
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
                           ReadCheckpointFileRequest::kMethod);
@@ -222,7 +227,7 @@ void ReplicaNode::report_metrics(MetricSink& sink) const {
 }
 
 void ReplicaNode::report_ordering_metrics(MetricSink& sink) const {
-  get_replica().report_metrics(sink);
+  generations_->report_metrics(sink);
   wal_->report_metrics(sink);
 }
 

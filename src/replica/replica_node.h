@@ -69,7 +69,7 @@ class ReplicaNode {
   // Flushes the log and marks a clean shutdown. Blocks. Only destruction may follow.
   Status close();
 
-  Status confirm_disk(ClockReading now) { return get_replica().confirm_disk(now); }
+  Status confirm_disk(ClockReading now) { return generations_->confirm_disk(now); }
 
   ReplicaStatus get_status() const;
   // Both of the following.

@@ -4,6 +4,7 @@
 
 #include "base/huge_page_allocator.h"
 #include "base/logging.h"
+#include "config/member_config.h"
 #include "config/release.h"
 #include "config/secrets.h"
 #include "disk/data_layout.h"
@@ -11,9 +12,11 @@
 #include "disk/posix_file_system.h"
 #include "net/interrupt_core_poller.h"
 #include "node/heap_prefaulter.h"
+#include "node/membership_discovery.h"
 #include "node/node_runtime.h"
 #include "os/entropy.h"
 #include "replica/bootstrap_record.h"
+#include "replica/directory_membership.h"
 #include "replica/disk_wait_reporter.h"
 #include "replica/execution_thread.h"
 #include "replica/memory_budget.h"
@@ -27,6 +30,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kHandoverTimeout = 2s;
+// For peers that were started together with this replica.
+constexpr Duration kPeerStartTimeout = 3s;
 // Release 0.3.0 wrote this file while a peer discarded request IDs.
 constexpr std::string_view kIdLossPlanFileName = "id-loss-plan";
 
@@ -252,23 +257,36 @@ class ReplicaService final : public NodeService {
   MonotonicTime handover_deadline_ = kNever;
 };
 
-}  // namespace
+std::vector<std::string> list_unknown_replicas(const Config& config, const Membership& membership) {
+  std::vector<std::string> names = list_replica_names(config);
+  std::erase_if(names, [&](const std::string& name) { return membership.find_member(name); });
+  return names;
+}
 
-Status run_replica_process(const Config& config, std::string_view name,
-                           const StateMachine& state_machine) {
-  configure_malloc();
+// A sole voter needs no message to serve, so it first asks whether its disk has missed a change.
+Status offer_later_generation(const Config& config, const std::string& name,
+                              GenerationManager& generations) {
+  const Membership& own = generations.get_membership();
+  const Config peers = add_member_tables(config, own);
+  if (own.get_voter_count() > 1 || peers.replicas.size() == 1) return {};
+  CIDREL_ASSIGN_OR_RETURN(const std::optional<Membership> answer, discover_at_start(peers, name));
+  if (answer && answer->get_generation() > 0) generations.offer_membership(*answer);
+  return {};
+}
+
+// Returns true if the replica must start again, in another slot.
+Result<bool> run_replica(const Config& config, const std::string& name,
+                         const StateMachine& state_machine) {
   CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index, config.find_replica_index(name));
   CIDREL_ASSIGN_OR_RETURN(Bytes request_id_key, load_request_id_key(config));
   CIDREL_RETURN_IF_ERROR(check_archive_credentials(config));
   const std::string& directory = config.replicas[index].data_directory;
   CIDREL_ASSIGN_OR_RETURN(const auto directory_lock, lock_directory(directory));
-  const Result<DirectoryIdentity> identity =
-      read_directory_identity(*create_posix_file_system(), directory);
-  const bool is_claimed = identity && identity->cluster_id == config.cluster_id;
   CIDREL_ASSIGN_OR_RETURN(
-      const auto runtime,
-      NodeRuntime::create(config, name, state_machine,
-                          is_claimed ? std::optional(identity->replica_count) : std::nullopt));
+      const std::optional<Membership> stored_membership,
+      load_directory_membership(config, name, state_machine, kPeerStartTimeout));
+  CIDREL_ASSIGN_OR_RETURN(const auto runtime,
+                          NodeRuntime::create(config, name, state_machine, stored_membership));
   const Membership membership = runtime->get_membership();
   CIDREL_RETURN_IF_ERROR(wait_for_orphaned_writes(join_path(directory, kWalDirectoryName)));
   ReplicaNodeOptions options = extract_replica_options(config);
@@ -310,8 +328,9 @@ Status run_replica_process(const Config& config, std::string_view name,
       .wake_owner = [&loop] { loop.wake(); },
       .wake_execution =
           std::bind_front(&ExecutionThread::announce_requests, execution_thread.get()),
-      .member = {std::string(name), membership, get_supported_versions(state_machine),
-                 std::bind_front(&NodeRuntime::set_membership, runtime.get())}};
+      .member = {name, membership, get_supported_versions(state_machine),
+                 std::bind_front(&NodeRuntime::set_membership, runtime.get()),
+                 list_unknown_replicas(config, membership)}};
   CIDREL_ASSIGN_OR_RETURN(const auto node, ReplicaNode::open(environment, options, [&] {
                             return runtime->read_clock();
                           }));
@@ -321,6 +340,7 @@ Status run_replica_process(const Config& config, std::string_view name,
     bootstrap_record.omit_request_id_key();
   }
   bootstrap_record.record_agreeing_node(PeerId{membership.find_member(name)->slot});
+  CIDREL_RETURN_IF_ERROR(offer_later_generation(config, name, node->get_generations()));
   ReplicaService service(*runtime, *node, *execution_thread, bootstrap_record, *file_system);
   CIDREL_RETURN_IF_ERROR(service.detect_id_loss_plan());
   const StorageStatusSource storage_status(*node);
@@ -329,8 +349,24 @@ Status run_replica_process(const Config& config, std::string_view name,
   const Status status = runtime->run(service);
   execution_thread->stop();
   node->get_application().close_state_hash_log();
+  if (const std::optional<Membership>& correction = node->get_generations().get_correction()) {
+    CIDREL_RETURN_IF_ERROR(reassign_directory(directory, *correction));
+    return true;
+  }
   CIDREL_RETURN_IF_ERROR(status);
-  return node->close();
+  CIDREL_RETURN_IF_ERROR(node->close());
+  return false;
+}
+
+}  // namespace
+
+Status run_replica_process(const Config& config, std::string_view name,
+                           const StateMachine& state_machine) {
+  configure_malloc();
+  for (bool is_starting = true; is_starting;) {
+    CIDREL_ASSIGN_OR_RETURN(is_starting, run_replica(config, std::string(name), state_machine));
+  }
+  return {};
 }
 
 }  // namespace cidrel

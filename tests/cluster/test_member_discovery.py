@@ -1,12 +1,51 @@
 """How a node finds the members: from its directory, and from its peers."""
 
+import contextlib
+import shutil
+import signal
 import time
 
-from harness import wait_until
-from test_membership import start_with_learners
+import pytest
+import redis
+
+from harness import is_process_running, wait_until
+from reboots import power_off_replicas
+from test_membership import drop_tables, list_names, set_voters, start_with_learners
+from test_restore_sources import FREQUENT_CHECKPOINTS, send_credits
+from test_salvage import flip_bit
 
 # Several rounds of a node's discovery, which repeats every 0.4 s.
 DISCOVERY_SECONDS = 2
+EXPIRING_HOLD = ("LEDGER.HOLD", "hold", "a", 1, "EXPIRESAT", 1000)  # Of execution version 2.
+
+
+@contextlib.contextmanager
+def omit_tables(cluster, names):
+    """The nodes that start meanwhile have a file without those tables."""
+    text = cluster.config_path.read_text()
+    drop_tables(cluster, names)
+    yield
+    cluster.config_path.write_text(text)
+
+
+def remove_members(cluster, names, *options):
+    for name in names:
+        cluster.run_with_config("member", "remove", name, *options)
+        wait_until(lambda: not is_process_running(cluster.get_pid(name)))
+
+
+def start_nodes(cluster, names):
+    for name in names:
+        cluster.start_node(name)
+
+
+def read_versions(cluster):
+    return {(status["cluster_version"], status["execution_version"])
+            for status in cluster.get_status().values()}
+
+
+def get_membership_path(cluster, name):
+    return cluster.get_data_directory(name) / "membership"
 
 
 def test_discovery_does_not_cross_an_injected_partition(start_cluster):
@@ -18,3 +57,156 @@ def test_discovery_does_not_cross_an_injected_partition(start_cluster):
     assert cluster.get_node_status("proxy-1")["generation"] == 2
     cluster.run_with_config("fault", "heal", check=False)  # The removed member has exited.
     wait_until(lambda: cluster.get_node_status("proxy-1")["generation"] == 3)
+
+
+def test_replaced_disks_keep_the_versions(start_cluster):
+    cluster = start_with_learners(start_cluster, 0)
+    versions = read_versions(cluster)
+    for name in list_names(0, 1, 2):
+        cluster.stop_node(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.start_node(name)
+        cluster.wait_until_ready()
+    cluster.stop()
+    cluster.start()
+    assert read_versions(cluster) == versions
+
+
+@pytest.mark.parametrize("later_write_count", [0, 1000])
+def test_directories_without_a_membership_take_the_versions_from_the_log(start_cluster,
+                                                                         later_write_count):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1, *FREQUENT_CHECKPOINTS)
+    send_credits(cluster, 1, 1)
+    reply = cluster.connect_client().execute_command(*EXPIRING_HOLD)
+    send_credits(cluster, 2, 1 + later_write_count)
+    cluster.stop()
+    for name in list_names(0, 1, 2):
+        get_membership_path(cluster, name).unlink()
+    cluster.start()
+    assert cluster.connect_client().execute_command(*EXPIRING_HOLD) == reply
+
+
+def test_founder_that_missed_the_removal_of_another_one_starts(start_cluster):
+    cluster = start_with_learners(start_cluster, 0)
+    cluster.stop_node("replica-2")
+    cluster.run_with_directory("add-replica")
+    set_voters(cluster, 1, 2, 3, options=["--allow-absent"])
+    cluster.run_with_directory("add-replica")
+    set_voters(cluster, 1, 3, 4)
+    remove_members(cluster, ["replica-0"])
+    drop_tables(cluster, ["replica-0"])
+    cluster.start_node("replica-2")
+    cluster.wait_until_ready()
+    cluster.run_with_config("config", "check")
+
+
+def test_peers_replace_a_damaged_membership_after_a_removal(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    set_voters(cluster, 1, 2, 3)
+    remove_members(cluster, ["replica-0"])
+    drop_tables(cluster, ["replica-0"])
+    cluster.stop_node("replica-2")
+    flip_bit(get_membership_path(cluster, "replica-2"), 20)
+    cluster.start_node("replica-2")
+    cluster.wait_until_ready()
+
+    cluster.run_with_directory("add-replica")
+    assert cluster.list_node_names("replicas") == list_names(1, 2, 3, 4)
+
+
+def test_empty_replica_that_took_itself_for_a_founder_joins(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    set_voters(cluster, 1, 2, 3)
+    remove_members(cluster, ["replica-0"])
+    drop_tables(cluster, ["replica-0"])
+    cluster.stop()
+    shutil.rmtree(cluster.get_data_directory("replica-1"))
+    cluster.start_node("replica-1")
+    assert cluster.get_node_status("replica-1")["generation"] == 0
+    start_nodes(cluster, [*list_names(2, 3), "proxy-0", "proxy-1"])
+    cluster.wait_until_ready()
+
+
+def test_member_that_is_added_again_may_first_hear_from_an_outdated_one(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    send_credits(cluster, 1, 10)
+    wait_until(lambda: cluster.get_node_status("replica-2")["commit_position"] == 10)
+    cluster.stop_node("replica-2")
+    remove_members(cluster, ["replica-3"], "--allow-absent")
+    shutil.rmtree(cluster.get_data_directory("replica-3"))
+    cluster.run_with_config("member", "add", "replica-3")
+    cluster.kill_nodes(*list_names(0, 1))
+    cluster.start_node("replica-2")
+    cluster.get_node_status("replica-2")
+    cluster.start_node("replica-3")
+    wait_until(lambda: cluster.get_node_status("replica-3")["commit_position"] == 10)
+    start_nodes(cluster, list_names(0, 1))
+    cluster.wait_until_ready()
+
+
+def test_members_find_nodes_whose_files_list_no_running_member(start_cluster):
+    cluster = start_with_learners(start_cluster, 3)
+    set_voters(cluster, 3, 4, 5)
+    remove_members(cluster, list_names(0, 1, 2))
+    cluster.connect_client().execute_command("LOG.TAIL")
+    cluster.stop_node("proxy-0")
+    cluster.stop_node("replica-5")
+    shutil.rmtree(cluster.get_data_directory("replica-5"))
+    with omit_tables(cluster, list_names(3, 4)):
+        cluster.start_node("replica-5")
+        with omit_tables(cluster, ["replica-5"]):
+            cluster.start_node("proxy-0")
+        cluster.wait_until_ready("proxy-0", "replica-5")
+
+
+def test_emptied_founders_learn_of_their_standby(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    send_credits(cluster, 1, 10)
+    wait_until(lambda: cluster.get_node_status("replica-3")["commit_position"] == 10)
+    cluster.kill_nodes(*list_names(0, 1, 2))
+    drop_tables(cluster, ["replica-3"])
+    for name in list_names(0, 1, 2):
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.start_node(name)
+    wait_until(lambda: all(cluster.get_node_status(name)["generation"] == 1
+                           for name in list_names(0, 1, 2)))
+    assert "replica-3" in cluster.run_with_config("accept-loss", check=False).stderr
+
+
+def test_waiting_replica_survives_a_reload(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    remove_members(cluster, ["replica-3"])
+    shutil.rmtree(cluster.get_data_directory("replica-3"))
+    cluster.start_node("replica-3")
+    wait_until(lambda: "not_a_member" in cluster.read_log("replica-3"))
+    cluster.signal_node("replica-3", signal.SIGHUP)
+    wait_until(lambda: "is not a member" in cluster.get_status()["replica-3"]["reason"])
+    assert "replica-3: not a member" in cluster.run_with_config("reload").stdout
+    cluster.run_with_config("member", "add", "replica-3")
+    cluster.wait_until_ready()
+
+
+def test_rebooted_sole_voter_waits_while_its_file_has_further_replicas(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set=proxy.request_timeout_ms=500")
+    send_credits(cluster, 1, 1)
+    power_off_replicas(cluster, "replica-0")
+    with cluster.config_path.open("a") as file:
+        for index in 1, 2:
+            file.write(f'\n[[replicas]]\nname = "replica-{index}"\nzone = "d"\n'
+                       f'address = "127.0.0.1:{cluster.base_port + 950 + index}"\n'
+                       f'data_dir = "data/replica-{index}"\n')
+    for _ in range(2):  # A restart of the process does not end the wait.
+        cluster.start_node("replica-0")
+        assert "also lists replica-1, replica-2" in cluster.get_node_status("replica-0")["reason"]
+        assert cluster.get_metric("replica-0", "replica_awaits_disk_confirmation") == 1
+        with pytest.raises(redis.ResponseError):
+            cluster.connect_client().execute_command("LEDGER.BALANCE", "a")
+        cluster.stop_node("replica-0")
+    cluster.start_node("replica-0")
+    cluster.get_node_status("replica-0")
+    cluster.run_with_config("confirm-disk", "replica-0")
+    cluster.wait_until_ready("replica-0", "proxy-0")
+
+    cluster.kill_nodes("replica-0")
+    cluster.start_node("replica-0")
+    cluster.wait_until_ready("replica-0", "proxy-0")

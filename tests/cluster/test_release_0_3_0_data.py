@@ -45,9 +45,8 @@ def check_retries(cluster, expected, last_position):
     *[(release, case) for release in RELEASES for case in
       ("stopped-disk", "killed-disk", "stopped-memory", "killed-memory", "archived")],
     ("0.3.0", "discarded-ids"),
-    *[("0.4.0", case) for case in ("changed-voters", "replaced-disk", "gap-voter")],
-    pytest.param("0.4.0", "all-disks-replaced", marks=pytest.mark.xfail(
-        strict=True, reason="replaced disks of 0.4.0 lack the cluster's versions"))])
+    *[("0.4.0", case) for case in
+      ("changed-voters", "replaced-disk", "gap-voter", "all-disks-replaced")]])
 def test_data_directories_open_whole(create_cluster, tmp_path, release, case):
     case_directory, expected = extract_case(release, case, tmp_path)
     cluster = create_cluster()

@@ -23,6 +23,9 @@ struct Versions {
   }
 };
 
+// Of a cluster that release 0.4.0 has founded or restored.
+inline constexpr uint32_t kFirstFoundingClusterVersion = 2;
+
 // Random values that a replica keeps until it may have forgotten a vote. If they still equal those
 // in a seal, the replica has not acted in the seal's successor. 0 matches nothing.
 struct EntryTokens {

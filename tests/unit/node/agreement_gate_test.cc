@@ -19,7 +19,9 @@ struct TestNode : MessageSender {
               is_replica,
               {.voters = {{"replica-0"}}},
               list_cluster_settings({{"replica-0"}}),
-              [](PeerId) { return "127.0.0.1:1"; }},
+              [](PeerId) { return "127.0.0.1:1"; },
+              "",
+              [this](const Membership& offer) { offered_versions.push_back(offer.versions); }},
              *this) {}
   void send(PeerId, ByteView message) override { sent_messages.emplace_back(message); }
   void multicast(ReplicaMask, ByteView message) override { sent_messages.emplace_back(message); }
@@ -37,7 +39,28 @@ struct TestNode : MessageSender {
 
   AgreementGate gate;
   std::vector<Bytes> sent_messages;
+  std::vector<Versions> offered_versions;
 };
+
+TEST(AgreementGateTest, ProxySuppliesOnlyTheVersionsThatAReplacedDiskMayLack) {
+  const auto list_offers = [](Versions replica_versions, Versions proxy_versions,
+                              uint32_t proxy_generation) {
+    TestNode replica("replica-0", true);
+    TestNode proxy("proxy-0", false);
+    replica.gate.set_membership({.versions = replica_versions, .voters = {{"replica-0"}}});
+    proxy.gate.set_membership({.first_view = make_first_view(0, proxy_generation),
+                               .versions = proxy_versions,
+                               .voters = {{"replica-0"}}});
+    proxy.gate.multicast(1, "message");
+    proxy.deliver_messages(kStartTime, kProxy, replica);
+    replica.deliver_messages(kStartTime, kReplica, proxy);
+    proxy.deliver_messages(kStartTime, kProxy, replica);
+    return replica.offered_versions;
+  };
+  EXPECT_THAT(list_offers({1, 1}, {2, 2}, 0), ElementsAre(Versions{2, 2}));
+  EXPECT_THAT(list_offers({1, 1}, {2, 2}, 1), IsEmpty());
+  EXPECT_THAT(list_offers({2, 2}, {2, 3}, 0), IsEmpty());
+}
 
 TEST(AgreementGateTest, ReplicaListsTheNewestProxyAtAnAddressUntilTheRetentionEnds) {
   TestNode replica("replica-0", true);
