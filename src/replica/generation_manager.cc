@@ -83,11 +83,10 @@ Status GenerationManager::record_initial_membership(const RestoredReplica& resto
   }
   if (stored || is_founding_ || get_generation(restored.metadata.view) > 0) return {};
   if (membership_.versions == Versions()) {
-    membership_.versions = parameters_.infer_versions(restored);
-    // Otherwise it is a guess so far.
-    if (membership_.versions == Versions()) return {};
-    CIDREL_RETURN_IF_ERROR(
-        check_version_support(membership_.versions, parameters_.member.supported_versions));
+    const Versions logged = parameters_.infer_versions(restored);
+    // Then it remains a guess. Only a stored or announced version may stop a binary.
+    if (logged == Versions() || !parameters_.member.supported_versions.includes(logged)) return {};
+    membership_.versions = logged;
     parameters_.member.publish_membership(membership_);
   }
   store_time_ = MonotonicTime::min();
