@@ -7,6 +7,8 @@ spec:
   serviceName: cidrel
   # No replica is ready until its peers run.
   podManagementPolicy: Parallel
+  # With the feature gate MaxUnavailableStatefulSet, a rollout then counts every unready pod.
+  updateStrategy: {rollingUpdate: {maxUnavailable: 1}}
   selector: {matchLabels: {app: cidrel-replica}}
   template:
     metadata:
@@ -40,7 +42,7 @@ spec:
             - sh
             - -c
             - >-
-              [ "$IS_FOUNDING" != true ] || [ -e "/var/lib/cidrel/$POD_NAME" ] ||
+              [ "$IS_FOUNDING" != true ] || [ -e "/var/lib/cidrel/$POD_NAME/identity" ] ||
               cidrel format --config /etc/cidrel/cluster.toml --name "$POD_NAME"
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

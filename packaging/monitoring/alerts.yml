@@ -31,11 +31,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} runs but does not serve"
+      # Learners, and members that have missed a change, say nothing about the current voters.
+      - record: cidrel:replica_is_voter
+        expr: |
+          (1 - cidrel_replica_is_learner) * (cidrel_replica_generation
+          == bool on (cluster_id) group_left max by (cluster_id) (cidrel_replica_generation))
       - alert: CidrelNoRedundancy
         expr: |
-          sum by (cluster_id) (0 * (cidrel_replica_is_behind == 1) or cidrel_replica_is_normal)
-          - max by (cluster_id) (cidrel_configured_replicas) / 2 < 1
-          or max by (cluster_id) (cidrel_replica_can_replace_leader) == 0
+          sum by (cluster_id) ((0 * (cidrel_replica_is_behind == 1) or cidrel_replica_is_normal)
+          unless cidrel:replica_is_voter == 0)
+          - max by (cluster_id) (cidrel_configured_replicas unless cidrel:replica_is_voter == 0) / 2 < 1
+          or max by (cluster_id) (cidrel_replica_can_replace_leader unless cidrel:replica_is_voter == 0) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -67,6 +67,48 @@ tests:
         exp_alerts:
           - exp_labels: {cluster_id: payments, severity: critical}
             exp_annotations: {summary: payments cannot tolerate the failure of another replica}
+  # Two of three voters serve `takeover`, beside a cut-off voter of an earlier generation. All three
+  # serve `switch`, beside a pending voter. Only a learner of `standby` is scraped.
+  - interval: 1m
+    input_series:
+      - {series: 'cidrel_replica_generation{cluster_id="takeover",node="old"}', values: 0x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="takeover",node="old"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="takeover",node="old"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="takeover",node="old"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="takeover",node="a"}', values: 1x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="takeover",node="a"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="takeover",node="a"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="takeover",node="a"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="takeover",node="b"}', values: 1x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="takeover",node="b"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="takeover",node="b"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="takeover",node="b"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="switch",node="a"}', values: 1x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="switch",node="a"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="switch",node="a"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="switch",node="a"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="switch",node="b"}', values: 1x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="switch",node="b"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="switch",node="b"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="switch",node="b"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="switch",node="c"}', values: 1x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="switch",node="c"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="switch",node="c"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="switch",node="c"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="switch",node="pending"}', values: 1x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="switch",node="pending"}', values: 1x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="switch",node="pending"}', values: 0x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="switch",node="pending"}', values: 7x5}
+      - {series: 'cidrel_replica_generation{cluster_id="standby",node="a"}', values: 0x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="standby",node="a"}', values: 1x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="standby",node="a"}', values: 0x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="standby",node="a"}', values: 3x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CidrelNoRedundancy
+        exp_alerts:
+          - exp_labels: {cluster_id: takeover, severity: critical}
+            exp_annotations: {summary: takeover cannot tolerate the failure of another replica}
   # Sockets that have not begun TLS fill the port.
   - interval: 1m
     input_series:

@@ -103,6 +103,7 @@ def test_pods_serve_rotate_keys_and_scale_down(create_cluster):
 
     replica.run_init_container()
     assert not data_directory.exists()
+    data_directory.mkdir(parents=True)  # As after an interrupted format.
     for _ in range(2):
         replica.run_init_container(IS_FOUNDING="true")
 
