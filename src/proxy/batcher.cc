@@ -58,17 +58,35 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
       tail_handler_(std::move(tail_handler)),
       stream_id_increment_(options.stream_id_increment),
       last_stream_id_(first_stream_id),
-      logged_program_(options.logged_program),
+      attributes_{.program = options.logged_program},
       // The largest attributes, so that every admitted command fits a batch of any version.
-      empty_batch_({.program = logged_program_, .has_exact_since = true}),
-      builder_({.program = logged_program_}) {}
+      empty_batch_({.program = kBuiltinProgram + 1, .has_exact_since = true}),
+      builder_(attributes_) {}
+
+void Batcher::set_logged_program(ProgramFingerprint program) {
+  attributes_.program = program;
+  builder_ = BatchBuilder(attributes_);
+}
+
+void Batcher::drop_batches() {
+  for (Batch& batch : batches_) {
+    while (!batch.requests.empty()) {
+      Request& request = batch.requests.front();
+      unindex_request(request);
+      unlink_request(request);
+      connections_.fail_request(request, "TIMEOUT",
+                                fmt::format("the log_id has changed; {}", kUnknownOutcome));
+    }
+  }
+  drop_finished_batches();
+}
 
 void Batcher::set_cluster_version(uint32_t version) {
-  const bool has_exact_since = version >= kExactSinceClusterVersion;
-  builder_ = BatchBuilder({.program = logged_program_, .has_exact_since = has_exact_since});
+  attributes_.has_exact_since = version >= kExactSinceClusterVersion;
+  builder_ = BatchBuilder(attributes_);
   for (const CommandSpec& spec : commands_.get_commands()) {
     marked_opcodes_[spec.opcode] =
-        has_exact_since && commands_.get_state_machine().is_extension_write(spec);
+        attributes_.has_exact_since && commands_.get_state_machine().is_extension_write(spec);
   }
 }
 

@@ -58,8 +58,12 @@ class Batcher : private CommitListener {
   uint64_t get_commit_count(CommitPath path) const {
     return commit_counts_[static_cast<size_t>(path)];
   }
-  // Selects the attributes of later batches.
+  // These two select the attributes of later batches.
   void set_cluster_version(uint32_t version);
+  void set_logged_program(ProgramFingerprint program);
+  // For a change of the log, after which the submitter resends no batch. Their connections have
+  // been closed.
+  void drop_batches();
   const BatchBuilder& get_empty_batch() const { return empty_batch_; }
   void report_metrics(MetricSink& sink) const;
 
@@ -147,7 +151,7 @@ class Batcher : private CommitListener {
   MonotonicTime refusal_end_time_;
   const uint64_t stream_id_increment_;
   uint64_t last_stream_id_;
-  const ProgramFingerprint logged_program_;
+  BatchAttributes attributes_;
   const BatchBuilder empty_batch_;
   BatchHeader header_;  // Of the batch being built.
   BatchTrailer trailer_;

@@ -112,6 +112,7 @@ class ProxyCore::Implementation {
               format_log_id(submitter.get_log_id()), connections.get_connection_count());
     connections.visit_connections(
         [&](Connection& connection) { connections.abort_connection(connection); });
+    batcher.drop_batches();
     log_reader.drop_cached_pages();
   }
 
@@ -310,6 +311,10 @@ void ProxyCore::set_membership(ClockReading now, const Membership& membership,
   implementation_->router.set_routes(membership.list_voter_slots());
   publish_replica_names(membership, membership.list_voter_slots());
   implementation_->submitter.enter_generation(now, membership.get_voter_count());
+}
+
+void ProxyCore::set_logged_program(uint64_t program) {
+  implementation_->batcher.set_logged_program(program);
 }
 
 void ProxyCore::handle_message(ClockReading now, PeerId source, ByteView message) {
