@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "config/member_config.h"
-#include "config/secrets.h"
+#include "node/admin_client.h"
 #include "node/fault_file.h"
 #include "node/fault_injector.h"
 

@@ -9,8 +9,8 @@
 
 #include "base/logging.h"
 #include "config/member_config.h"
-#include "config/secrets.h"
 #include "net/rpc_server.h"
+#include "node/admin_client.h"
 #include "node/membership_discovery.h"
 
 namespace cidrel {

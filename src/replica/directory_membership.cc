@@ -44,7 +44,7 @@ Result<std::optional<Membership>> load_directory_membership(const Config& config
                                                             Duration timeout) {
   CIDREL_ASSIGN_OR_RETURN(const NodeConfig node, config.find_node(name));
   const auto file_system = create_posix_file_system();
-  CIDREL_ASSIGN_OR_RETURN(const std::optional<Membership> stored,
+  CIDREL_ASSIGN_OR_RETURN(std::optional<Membership> stored,
                           read_membership(*file_system, node.data_directory));
   const auto identity = read_directory_identity(*file_system, node.data_directory);
   if (!identity || identity->cluster_id != config.cluster_id ||
