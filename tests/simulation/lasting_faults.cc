@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "check/resp.h"
 #include "simulation/voters.h"
 
 namespace cidrel::simulation {
@@ -97,8 +98,20 @@ void slow_down_all_commits(Cluster& cluster, Workload& workload) {
       cluster.get_network().add_rule({.sources = kAllProxies,
                                       .action = LinkRule::Action::kDelay,
                                       .delay = random.draw_log_uniform(30ms, 90ms)});
-  cluster.get_world().run_for(2s);
+  cluster.get_world().run_for(1s);
+  // Unlike the workload, these clients do not wait for replies, so they overload a small window.
+  ProxyHost& proxy = random.draw_element(cluster.get_proxies());
+  std::vector<const Attempt*> attempts;
+  for (int index = 0; index < 400; ++index) {
+    attempts.push_back(&cluster.send_command(
+        proxy, check::encode_command(
+                   {"LOG.APPEND", fmt::format("open-loop-{}", index), std::string(500, 'x')})));
+    cluster.get_world().run_for(2500us);
+  }
   cluster.get_network().remove_rule(rule);
+  cluster.require("the replies to the open loop", cluster.get_world().limit_test_rate([&] {
+    return std::ranges::all_of(attempts, &Attempt::is_finished);
+  }));
   workload.require_progress(100);
 }
 
