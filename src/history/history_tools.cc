@@ -159,9 +159,13 @@ Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOpti
       /*catalog=*/nullptr, /*audit=*/nullptr,
       ArchiveReadPolicy{.has_expiry = options.has_expiry, .skips_initial_gap = true});
   HistorySource source = bound_source(
-      [archive, reader, last_position](const HistoryReadRequest& request) {
+      [archive, reader, last_position,
+       cluster_id](const HistoryReadRequest& request) -> Result<HistoryPage> {
         for (int retry_count = 0;; ++retry_count) {
           Result<HistoryPage> page = reader->read(request, last_position);
+          // The listing of a vanished mount equals that of expired objects.
+          if (page && page->is_trimmed && !archive->get_store().check_prefix(cluster_id))
+            return make_empty_archive_error(*archive);
           if (page || page.get_error().error_number != kUnavailableObjectError ||
               retry_count == kGapRetryCount) {
             return page;

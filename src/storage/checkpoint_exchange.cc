@@ -1,5 +1,8 @@
 #include "storage/checkpoint_exchange.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "base/coverage.h"
 #include "base/replica_names.h"
 
@@ -34,7 +37,7 @@ void CheckpointExchange::request_transfer(LogIndex minimum_index, std::vector<Re
 
 void CheckpointExchange::cancel_transfer() {
   requested_index_ = {};
-  is_replacing_ = is_pausing_ = false;
+  is_replacing_ = is_pausing_ = asks_other_members_ = false;
   transfer_.cancel();
 }
 
@@ -51,16 +54,23 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
   } else if (state.committed_index < requested_index_) {
     is_replacing_ = is_pausing_ = false;
     transfer_.request({requested_index_, requested_sources_, true, scrubber_.list_damaged_names(),
-                       std::min(max_gap_position, requested_max_gap_position_)});
-  } else if (scrubber_.has_unrepairable_file() && has_peers() && state.is_log_verified) {
+                       std::min(max_gap_position, requested_max_gap_position_), is_log_empty_});
+  } else if (scrubber_.has_unrepairable_file() && state.is_log_verified &&
+             (has_peers() || !peers_.list_other_members().empty())) {
     // While execution goes on, every checkpoint is out of date by the time that it has arrived.
     const bool is_first_round =
         !transfer_.is_active() || transfer_.get_progress().finished_round_count == 0;
     is_replacing_ = true;
     is_repairing_ = state.is_repairing;
     is_pausing_ |= is_repairing_;
+    // The timeouts of unreachable learners must not delay a transfer from a peer.
+    asks_other_members_ |=
+        !has_peers() || (transfer_.is_active() && !transfer_.get_progress().last_error.empty());
+    std::vector<ReplicaIndex> sources = peers_.list_peers();
+    if (asks_other_members_)
+      std::ranges::copy(peers_.list_other_members(), std::back_inserter(sources));
     transfer_.request({is_pausing_ ? state.executed_index : LogIndex{UINT64_MAX},
-                       peers_.list_peers(), is_pausing_ || is_first_round,
+                       std::move(sources), is_pausing_ || is_first_round,
                        scrubber_.list_damaged_names(), max_gap_position});
   } else {
     return cancel_transfer();

@@ -45,7 +45,10 @@ class CheckpointExchange {
   // See Application::request_state_transfer().
   void request_transfer(LogIndex minimum_index, std::vector<ReplicaIndex> sources,
                         const LocalState& state);
-  void limit_history_gap(Position max_position) { requested_max_gap_position_ = max_position; }
+  void limit_history_gap(Position max_position, bool is_log_empty) {
+    requested_max_gap_position_ = max_position;
+    is_log_empty_ = is_log_empty;
+  }
   void cancel_transfer();
   uint64_t get_transferred_bytes() const { return transfer_.get_transferred_bytes(); }
   // Call it periodically.
@@ -74,6 +77,8 @@ class CheckpointExchange {
   LogIndex requested_index_;
   std::vector<ReplicaIndex> requested_sources_;
   Position requested_max_gap_position_ = kMaxPosition;
+  bool is_log_empty_ = false;
+  bool asks_other_members_ = false;  // For a replacement, once the peers have failed.
   bool is_replacing_ = false;
   bool is_repairing_ = false;  // See LocalState.
   bool is_pausing_ = false;

@@ -58,8 +58,8 @@ class StorageEngine final : public Application, private CommitObserver {
   void confirm_log_execution(LogIndex save_index, LogIndex executed_index) override {
     log_saver_.confirm_execution(save_index, executed_index);
   }
-  void limit_history_gap(Position max_position) override {
-    exchange_.limit_history_gap(max_position);
+  void limit_history_gap(Position max_position, bool is_log_empty) override {
+    exchange_.limit_history_gap(max_position, is_log_empty);
   }
   std::optional<Bytes> propose_control_payload() override;
   LogIndex get_position_conflict_index() const override;

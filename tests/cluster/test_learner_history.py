@@ -1,6 +1,8 @@
-"""History that only a learner has."""
+"""History and checkpoints that only a learner has."""
 
 import subprocess
+
+import pytest
 
 from harness import BINARY, wait_until
 from test_log_identity import append_entries, read_request_ids
@@ -38,3 +40,26 @@ def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster)
         errors = removal.stderr.read()
         assert removal.wait() == 0, errors
     assert read_request_ids(cluster) == request_ids
+
+
+@pytest.mark.parametrize("voter_count", [1, 3])
+def test_voters_replace_damaged_checkpoints_with_a_learners(start_cluster, voter_count):
+    cluster = start_cluster("--replicas", voter_count, "--proxies", 1,
+                            "--set", "log.retention_bytes=8000",
+                            "--set", "storage.checkpoint_interval_bytes=65536")
+    voters = cluster.list_node_names("replicas")
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    request_ids = append_entries(cluster, "entry", 4000)
+    wait_until(lambda: all(cluster.get_metric(name, "history_first_position") > 1 and
+                           cluster.get_node_status(name)["commit_position"] == len(request_ids)
+                           for name in cluster.list_node_names("replicas")))
+    for name in voters:
+        cluster.stop_node(name)
+    for name in voters:
+        for path in (cluster.get_data_directory(name) / "checkpoint").glob("dedup-*"):
+            path.unlink()
+        cluster.start_node(name)
+    cluster.wait_until_ready()
+    reply = cluster.connect_client().execute_command("LOG.APPEND", request_ids[0], "x" * 200)
+    assert reply[0] == 1

@@ -47,7 +47,8 @@ class ReceiptExchange {
 
   std::shared_ptr<Claim> claim_subject(const ReceiptSubject& subject);
   // Blocks. Returns a peer's receipt that contains the subject, or nothing if the caller must
-  // download.
+  // download. An old receipt justifies a trim only while a peer with a lower index stores the
+  // entries, so the last copy goes only after a recent download.
   std::optional<ArchiveReceipt> fetch_receipt(Claim& claim, TaskRunner& runner);
   void add_receipt(const ArchiveReceipt& receipt);
   void register_methods(RpcRegistry& registry);
@@ -60,15 +61,19 @@ class ReceiptExchange {
   };
   struct IssuedReceipt {
     ArchiveReceipt receipt;
-    MonotonicTime expiry_time;
+    MonotonicTime issue_time;
   };
 
-  Answer query_peer(ReplicaIndex peer, const ReceiptSubject& subject);
-  Answer build_answer(const ReceiptSubject& subject) const;
+  bool is_stored_by_lower_peer(PositionRange range);
+  bool has_recent_timeout(ReplicaIndex peer) const;
+  void record_failure(ReplicaIndex peer, const Error& error);
+  Answer query_peer(ReplicaIndex peer, std::string_view method, const ReceiptSubject& subject);
+  Answer build_answer(const ReceiptSubject& subject, Duration max_age) const;
 
   PeerRpcClient& client_;
   const PeerList peers_;
   const Duration retry_interval_;
+  const Duration max_recent_age_;
   const Duration receipt_lifetime_;
   const std::function<MonotonicTime()> read_time_;
   mutable std::mutex mutex_;

@@ -62,8 +62,7 @@ HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
       prover_(std::move(prover)) {}
 
 Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_position,
-                                     TaskRunner& runner,
-                                     const std::function<Result<bool>(Position)>& adopt_orphans) {
+                                     TaskRunner& runner, const OrphanAdopter& adopt_orphans) {
   Result<bool> result = catalog_.check_next_trailers();
   if (!result || *result) return result;
   Position from = std::max(catalog_.get_summary().first_position, backfill_end + 1);
@@ -74,7 +73,7 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   while (const auto missing = catalog_.find_missing(from, durable_position)) {
     PositionRange unavailable;
     Position end = missing->range.last + 1;
-    Status repaired = repair_range(*missing, unavailable, end, runner);
+    Status repaired = repair_range(*missing, unavailable, end, adopt_orphans, runner);
     // A trim may pass a lost range, or one before a range that is given up, and delete its orphan.
     if (!repaired) {
       const Result<bool> has_adopted = adopt_orphans(missing->range.last);
@@ -211,7 +210,8 @@ Position HistoryRepair::find_gap_end(PositionRange range,
 }
 
 Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& unavailable,
-                                   Position& end, TaskRunner& runner) {
+                                   Position& end, const OrphanAdopter& adopt_orphans,
+                                   TaskRunner& runner) {
   std::vector<ReplicaIndex> gap_peers;
   const auto read_from_disks = [&](HistoryReadRequest request) {
     request.is_archive_allowed = false;
@@ -262,6 +262,12 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
       unavailable.first == summary.dropped_position + 1 && !checker_->is_inheritance_pending()) {
     return catalog_.trim_before(std::min(unavailable.last, page.dropped_position) + 1,
                                 /*max_spare_bytes=*/0, page.dropped_position);
+  }
+  // A listing justifies no deletion of an orphan. Once adopted, its trim compares the objects.
+  if (checker_ != nullptr) {
+    if (const Result<bool> has_adopted = adopt_orphans(unavailable.last);
+        has_adopted && *has_adopted)
+      return {};
   }
   // During an outage of this replica's archive, the peers' may still serve the range.
   const Result<bool> extended = prover_ ? prover_->extend_forks(unavailable, &runner) : false;

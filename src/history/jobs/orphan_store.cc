@@ -124,6 +124,11 @@ Result<bool> OrphanStore::adopt_entries(Position last_position) {
       log_event(LogLevel::kInfo, "history_repaired", "copied the positions {} to {} from {}",
                 copy->range.first, copy->range.last, orphan.path);
       CIDREL_RETURN_IF_ERROR(catalog_.add_segment(*copy));
+      // The adoption of a whole history would otherwise need twice its space.
+      if (copy->range == orphan.range) {
+        CIDREL_RETURN_IF_ERROR(remove_orphans_if(
+            [path = orphan.path](const Orphan& other) { return other.path == path; }));
+      }
       return true;
     }
   }

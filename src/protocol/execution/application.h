@@ -78,7 +78,8 @@ class Application {
                                       const std::vector<ReplicaIndex>& sources) = 0;
   // That transfer may skip entries that every peer's history lacks only through `max_position`,
   // since the execution of a log may still supply later ones. It precedes each request.
-  virtual void limit_history_gap(Position /*max_position*/) {}
+  // `is_log_empty` means that the log has no committed entry.
+  virtual void limit_history_gap(Position /*max_position*/, bool /*is_log_empty*/) {}
   // The index of a fetched checkpoint that skips such entries, or 0. It is not published until the
   // replica's own log through that index, committed or not, has been executed and its writes saved.
   virtual LogIndex get_log_save_index() const { return {}; }

@@ -118,10 +118,11 @@ void StorageClient::set_commit_point(LogIndex index, View view) {
 
 void StorageClient::request_state_transfer(LogIndex minimum_index,
                                            const std::vector<ReplicaIndex>& sources,
-                                           Position max_gap_position) {
+                                           Position max_gap_position, bool is_log_empty) {
   if (is_queue_full_) return;
   queues_.requests.get_staged().push_back(
-      {generation_, StorageRequest::Transfer{minimum_index, sources, max_gap_position}});
+      {generation_,
+       StorageRequest::Transfer{minimum_index, sources, max_gap_position, is_log_empty}});
 }
 
 void StorageClient::confirm_log_execution() {

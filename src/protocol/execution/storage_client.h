@@ -93,7 +93,7 @@ class StorageClient {
   void set_commit_point(LogIndex index, View view);
   void request_checkpoint() { needs_checkpoint_ = true; }
   void request_state_transfer(LogIndex minimum_index, const std::vector<ReplicaIndex>& sources,
-                              Position max_gap_position);
+                              Position max_gap_position, bool is_log_empty);
 
   // See Application::confirm_log_execution(). A call that repeats the previous one sends nothing.
   void confirm_log_execution();

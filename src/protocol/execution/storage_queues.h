@@ -31,6 +31,7 @@ struct StorageRequest {
     LogIndex minimum_index;
     std::vector<ReplicaIndex> sources;
     Position max_gap_position;
+    bool is_log_empty = false;
   };
   // See Application::confirm_log_execution().
   struct ConfirmLogExecution {

@@ -106,7 +106,7 @@ class StorageServer::Implementation {
   void handle_request(const StorageRequest::Checkpoint&) { application_.request_checkpoint(); }
 
   void handle_request(const StorageRequest::Transfer& transfer) {
-    application_.limit_history_gap(transfer.max_gap_position);
+    application_.limit_history_gap(transfer.max_gap_position, transfer.is_log_empty);
     application_.request_state_transfer(transfer.minimum_index, transfer.sources);
   }
 

@@ -50,7 +50,8 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
   const std::optional<GapAnchor>& anchor = context.gap_suffix.get_anchor();
   const Position max_gap_position = anchor ? anchor->min_position : Position{UINT64_MAX};
   context.execution.request_state_transfer(minimum_index, sources,
-                                           allows_history_gap ? max_gap_position : Position());
+                                           allows_history_gap ? max_gap_position : Position(),
+                                           context.log.get_commit_point() == LogIndex{});
 }
 
 LogIndex CatchUp::find_stored_end() const {

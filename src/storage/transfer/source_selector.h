@@ -14,6 +14,7 @@ struct TransferRequest {
   bool requests_checkpoint = true;
   std::set<std::string> damaged_names;       // Local files that must not be reused.
   Position max_gap_position = kMaxPosition;  // See Application::limit_history_gap().
+  bool is_log_empty = false;                 // Likewise.
 };
 
 // Chooses the checkpoint for each round of a transfer. It stays with one source while that keeps

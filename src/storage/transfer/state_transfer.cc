@@ -89,7 +89,8 @@ void StateTransfer::abandon_round() {
 }
 
 bool StateTransfer::is_history_deferred() const {
-  return request_->max_gap_position == kMaxPosition && request_->minimum_index == LogIndex{1} &&
+  return request_->max_gap_position == kMaxPosition &&
+         (request_->is_log_empty || request_->minimum_index == LogIndex{1}) &&
          history_.get_last_position() == Position();
 }
 

@@ -1,3 +1,4 @@
+#include "history/archive/archive_receipts.h"
 #include "support/metric_table.h"
 #include "unit/history/history_harness.h"
 
@@ -118,6 +119,31 @@ TEST_F(ArchiveReceiptTest, ExpiredReceiptJustifiesNoTrim) {
   archive_disk.flip_bit(list_segments(archive_disk).front(), 800);
   ASSERT_TRUE(trim_replica(2));
   EXPECT_TRUE(check_entries(get_source(2), {{1}, {2000}}));
+}
+
+TEST_F(ArchiveReceiptTest, OldReceiptJustifiesNoTrimOfTheLastCopy) {
+  options.retention_bytes = 400'000'000'000;  // A receipt is kept for 1,000 s.
+  MonotonicTime now;
+  ReceiptExchange issuer(client, PeerList(2, 3), options, [&] { return now; });
+  ReceiptExchange trimmer(client, PeerList(1, 3), options, [&] { return now; });
+  issuer.register_methods(servers.get_server(2));
+  const ReceiptSubject subject{/*archive_id=*/1, ReceiptKind::kTrim, {{1}, {100}}};
+  issuer.add_receipt({subject});
+  const auto runner = replicas[1].runners.create_runner("trim", TaskPriority::kMerge);
+  const auto has_receipt = [&] {
+    std::optional<bool> result;
+    runner->submit(
+        [&] {
+          result = trimmer.fetch_receipt(*trimmer.claim_subject(subject), *runner).has_value();
+        },
+        {});
+    return wait_until([&] { return result.has_value(); }) && *result;
+  };
+  EXPECT_TRUE(has_receipt());
+  now += 100s;
+  EXPECT_FALSE(has_receipt());
+  open_and_append(0);
+  EXPECT_TRUE(has_receipt());
 }
 
 TEST_F(ArchiveReceiptTest, ReceiptOfATruncatedOrMissingObjectJustifiesNoTrim) {

@@ -163,6 +163,32 @@ TEST_F(SoleCopyTest, DamagedObjectIsTrimmedOnceDeclared) {
   expect_trimmed_before(0, range.first, range.last + 1);
 }
 
+TEST_F(SoleCopyTest, ToolsDoNotTakeAVanishedMountForAnExpiry) {
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 1000));
+  stop_replica(0);
+  const auto archive =
+      open_history_archive(archive_disk, {.directory = "/archive", .has_expiry = true}, "cluster");
+  ASSERT_TRUE(archive && remove_recursively(archive_disk, "/archive/cluster"));
+  EXPECT_FALSE(verify_history_ranges(*archive));
+}
+
+// Its peers have never compared the objects with a copy of their own.
+TEST_F(LastCopyTest, OrphansAreNotGivenUpForAListing) {
+  ASSERT_TRUE(open_replica(2) && archive_through(2, 1000));
+  stop_replica(2);
+  archive_disk.truncate_file(list_segments(archive_disk)[3], 100);
+  ASSERT_TRUE(open_replica(2));
+  bool is_discarded = false;
+  replicas[2].history->discard([&] { is_discarded = true; });
+  ASSERT_TRUE(wait_until([&] { return is_discarded; }));
+  for (const ReplicaIndex index : {0U, 1U}) ASSERT_TRUE(open_without_history(index, 1000));
+  ASSERT_TRUE(wait_for_trim(0, 1000) && wait_for_trim(1, 1000));
+  replicas[2].history->skip_to({1000});
+  replicas[2].history->set_checkpoint_hash(compute_request_hash(1000));
+  ASSERT_TRUE(wait_for_repair(2));
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {1000}}));
+}
+
 // Log 7 has archived the positions 1 to 1000, and log 8 replaces it.
 class ReplacedLogTest : public SoleCopyTest {
  protected:
