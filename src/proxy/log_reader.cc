@@ -42,6 +42,9 @@ constexpr uint64_t kMaxOverduePageBytes = kMaxHistoryPageBytes / 8;
 constexpr uint64_t kTimeoutPageDivisor = 8;
 constexpr size_t kMaxPageLimitCount = 4096;
 constexpr Duration kLearnerPollInterval = 5ms;
+// A learner is tens of milliseconds behind, so a voter supplies up to this many entries that end a
+// BLOCK. Under a higher load the learner supplies them, which bounds the traffic between zones.
+constexpr uint64_t kMaxPromptEntryCount = 8;
 // A learner that has failed, or lagged for a fetch's overdue age, is not asked for this long.
 constexpr Duration kLearnerRetryDelay = 30s;
 
@@ -215,6 +218,7 @@ bool LogReader::wake_readers(MonotonicTime now, Position known_position, bool ha
     if (has_entry) {
       read.timeout_time = now + options_.request_timeout;
       read.tail = known_position;
+      read.was_woken = true;
       if (!join_feed(now, client_id, read)) join_group(now, client_id, read);
     } else {
       // The known position may be stale, so only the log can confirm that the entry is absent.
@@ -285,6 +289,7 @@ void LogReader::add_reader(const GroupPointer& group, ClientId client_id, Read& 
   read.group = group;
   timeout_times_.emplace(read.timeout_time, client_id);
   group->tail = std::max(group->tail, read.tail);
+  group->has_woken_reader |= read.was_woken;
   group->readers.insert(client_id);
 }
 
@@ -509,10 +514,12 @@ bool LogReader::can_ask_learner(MonotonicTime now, const Group& group) const {
 // Only the voters decide that a range is trimmed or unreadable.
 void LogReader::retry_learner_fetch(MonotonicTime now, const GroupPointer& group) {
   const bool is_lagging = group->outcome == LogFetch::Outcome::kLagging;
-  if (is_lagging && now < group->first_start_time + compute_overdue_age(*group))
+  const bool is_prompt = is_lagging && group->has_woken_reader &&
+                         group->tail < group->range.from + kMaxPromptEntryCount;
+  if (is_lagging && !is_prompt && now < group->first_start_time + compute_overdue_age(*group))
     return schedule_group(now + kLearnerPollInterval, group);
   CIDREL_PROBE("proxy.learner_source_skipped");
-  if (is_lagging || group->outcome == LogFetch::Outcome::kFailed)
+  if ((is_lagging && !is_prompt) || group->outcome == LogFetch::Outcome::kFailed)
     learner_retry_time_ = std::max(learner_retry_time_, now + kLearnerRetryDelay);
   group->skips_learner = true;
   group->fetch.reset();

@@ -62,11 +62,12 @@ class LogReader {
     MonotonicTime prefetch_expiry_time;
     std::set<ClientId> readers;
     std::string failure = "no replica has answered";
-    bool is_prefetch = false;     // No reader has asked for the range yet.
-    bool is_replacement = false;  // Of a group whose fetch has stalled.
-    bool is_overdue = false;      // That fetch was overdue, so this one takes a smaller page.
-    bool is_feed = false;         // It extends a feed, and its readers have their own ranges.
-    bool skips_learner = false;   // The learner could not supply the range.
+    bool is_prefetch = false;       // No reader has asked for the range yet.
+    bool is_replacement = false;    // Of a group whose fetch has stalled.
+    bool is_overdue = false;        // That fetch was overdue, so this one takes a smaller page.
+    bool is_feed = false;           // It extends a feed, and its readers have their own ranges.
+    bool skips_learner = false;     // The learner could not supply the range.
+    bool has_woken_reader = false;  // One that has waited in BLOCK.
     // The rest is set by the first fetch.
     std::unique_ptr<LogFetch> fetch;
     MonotonicTime first_start_time;
@@ -90,6 +91,7 @@ class LogReader {
     Duration block_duration{};
     MonotonicTime block_end_time = kNever;
     bool is_blocked = false;
+    bool was_woken = false;
     GroupPointer group;
     MonotonicTime timeout_time;  // While it has a group.
     Position tail;               // Likewise.
