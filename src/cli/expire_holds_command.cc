@@ -51,7 +51,10 @@ class TickSource {
 // Each round is one pipeline: it expires the holds that the last round listed, and lists the next.
 class HoldExpirer {
  public:
-  static constexpr size_t kHoldsPerCommand = 64;
+  // With a retention limit, replicas keep the IDs of the holds that the last 131,072 writes have
+  // closed in memory. With 64 for each write, that would be about 500 MiB.
+  static constexpr size_t kHoldsPerCommand = 8;
+  static constexpr size_t kMinHoldsPerRound = 64;
   static constexpr size_t kMaxHoldsPerRound = 1000;
 
   size_t get_due_count() const { return due_ids_.size(); }
@@ -218,7 +221,7 @@ Status expire_holds(const ExpiryArguments& arguments) {
   FailurePolicy failures(arguments.exits_when_idle);
   const Duration time_per_hold = Duration(1s) / static_cast<int64_t>(arguments.holds_per_second);
   const size_t max_count = std::min(HoldExpirer::kMaxHoldsPerRound, arguments.holds_per_second);
-  const size_t min_count = std::min(HoldExpirer::kHoldsPerCommand, max_count);
+  const size_t min_count = std::min(HoldExpirer::kMinHoldsPerRound, max_count);
   const Duration max_round_duration = time_per_hold * static_cast<int64_t>(max_count);
   // The rate allows the holds that have been listed so far by this time.
   MonotonicTime paced_time = read_monotonic_time();

@@ -119,3 +119,11 @@ def test_low_rate_bounds_each_entry(cluster):
     with start_expiry(format_address(cluster.get_client_port()), "--rate", 2):
         (_, _, reply), = wait_until(lambda: client.execute_command("LOG.READ", 6, 1))
     assert reply[2] == b"11"
+
+
+def test_each_entry_closes_few_holds(cluster):
+    client = cluster.connect_client()
+    for index in range(20):
+        open_hold(client, index)
+    run_command(BINARY, "expire-holds", "--once", format_address(cluster.get_client_port()))
+    assert [len(reply[2]) for _, _, reply in client.execute_command("LOG.READ", 21, 9)] == [8, 8, 4]

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "backup/restore.h"
 #include "history/history_tools.h"
@@ -92,6 +93,25 @@ TEST_F(RestoreProgramTest, RestoreAcceptsADeclaredProgram) {
   options.storage.compatible_programs =
       format_program(get_program(original_)) + " " + format_program(get_program(changed_));
   EXPECT_EQ(restore_with(changed_, back_up_storage())->position, Position{1});
+}
+
+// An expected failure: see journal/bugs/old_program_restores_finalized_backup.md.
+TEST_F(RestoreProgramTest, KnownIssueEarlierProgramRestoresACheckpointOfALaterVersion) {
+  struct LaterLedger final : Ledger {
+    std::vector<CommandSpec> list_commands() const override {
+      std::vector<CommandSpec> specs = Ledger::list_commands();
+      specs.push_back({kFirstExtensionOpcode, "LATER", CommandKind::kWrite});
+      specs.back().min_execution_version = 3;
+      return specs;
+    }
+  } const later_ledger;
+  state_machine = &later_ledger;
+  ASSERT_TRUE(open_storage());
+  commit_credit();
+  write_checkpoint();
+  const bool is_restored = restore_with(original_, back_up_storage()).is_ok();
+  close_storage();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
 }
 
 TEST_F(RestoreProgramTest, RebuildRefusesAnotherEffectWithEqualReplies) {
