@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "cli/membership_client.h"
 #include "cli/text_table.h"
+#include "config/cluster_settings.h"
 #include "protocol/membership/membership_change.h"
 
 namespace cidrel {
@@ -21,6 +22,14 @@ std::string format_versions(const Versions& versions) {
                      versions.execution);
 }
 
+// The settings that the node will have under its newest versions.
+ClusterSettings parse_finalized_settings(const nlohmann::json& status) {
+  const nlohmann::json values = status.value("finalized_settings", nlohmann::json::object());
+  ClusterSettings settings;
+  for (const auto& [name, value] : values.items()) settings.push_back({name, value});
+  return settings;
+}
+
 UpgradeSurvey survey_versions(const MembershipClient& client) {
   const Membership& membership = client.get_membership();
   UpgradeSurvey survey{survey_cluster(client.get_admin_client(), client.get_config()),
@@ -34,7 +43,9 @@ UpgradeSurvey survey_versions(const MembershipClient& client) {
     newest = {std::max(newest.cluster, supported.cluster),
               std::max(newest.execution, supported.execution)};
   }
-  for (const auto& [config, status, refusal] : survey.nodes) {
+  const SurveyedNode* reference = nullptr;  // The first that supports `newest`.
+  for (const SurveyedNode& node : survey.nodes) {
+    const auto& [config, status, refusal] = node;
     if (!is_node_reachable(status)) {
       survey.obstacles.push_back(
           fmt::format("{} is unreachable: {}", config.name, get_node_reason(status)));
@@ -42,6 +53,13 @@ UpgradeSurvey survey_versions(const MembershipClient& client) {
                !supported.includes(newest)) {
       survey.obstacles.push_back(
           fmt::format("{} supports only {}", config.name, format_versions(supported)));
+    } else if (reference == nullptr) {
+      reference = &node;
+    } else if (const std::string mismatch = describe_mismatch(
+                   config.name, parse_finalized_settings(status), reference->config.name,
+                   parse_finalized_settings(reference->status));
+               !mismatch.empty()) {
+      survey.obstacles.push_back("under those versions " + mismatch);
     }
   }
   return survey;

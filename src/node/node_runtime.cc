@@ -428,6 +428,10 @@ class NodeRuntime::Implementation {
     status["instance_id"] = instance_id_;
     for (const ClusterSetting& setting : gate_->get_settings())
       status["settings"][setting.name] = setting.value;
+    Membership finalized = gate_->get_membership();
+    finalized.versions = supported_versions_;
+    for (const ClusterSetting& setting : select_settings(settings_, finalized))
+      status["finalized_settings"][setting.name] = setting.value;
     status["mismatches"] = list_mismatches(now, true);
     status["active_replicas"] = gate_->list_active_replicas(now);
     if (proxy_registry_) {
