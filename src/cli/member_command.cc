@@ -64,6 +64,8 @@ Status remove_member(const MemberArguments& arguments) {
   // A former voter may have the only copy of the seal, until the new ones have entered.
   CIDREL_RETURN_IF_ERROR(client.prepare_voters(next, arguments.allows_absent_voters));
   CIDREL_RETURN_IF_ERROR(check_learners_hold_no_more(arguments.config_path, arguments.names));
+  // The learner may have been loading its disk until now, with history that the voters lack.
+  CIDREL_RETURN_IF_ERROR(client.prepare_voters(next, arguments.allows_absent_voters));
   CIDREL_RETURN_IF_ERROR(client.commit_change(std::move(next)));
   return print_members(current);
 }

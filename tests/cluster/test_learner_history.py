@@ -1,6 +1,9 @@
 """History and checkpoints that only a learner has."""
 
+import fcntl
+import signal
 import subprocess
+import time
 
 import pytest
 
@@ -11,7 +14,8 @@ VOTERS = ["replica-0", "replica-1", "replica-2"]
 LEARNER = "replica-3"
 
 
-def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster):
+@pytest.mark.parametrize("is_loading", [False, True])
+def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster, is_loading):
     cluster = start_cluster("--replicas", 3, "--proxies", 1, "--enable-faults",
                             "--set", "log.always_compress=true", "--set", "log.segment_bytes=65536",
                             "--set", "storage.checkpoint_interval_bytes=1048576")
@@ -31,11 +35,23 @@ def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster)
 
     # The learner answers the command, but not the voters.
     cluster.run_with_config("fault", "partition", ",".join(VOTERS), LEARNER, check=False)
-    cluster.start_node(LEARNER)
-    cluster.get_node_status(LEARNER)
-    with subprocess.Popen([BINARY, "member", "remove", "--config", cluster.config_path, LEARNER],
-                          stderr=subprocess.PIPE, text=True) as removal:
-        assert f"it lacks log entries that {LEARNER} may have" in removal.stderr.readline()
+    # A lease blocks the learner's open() of the file. Its holder gets SIGIO.
+    signal.signal(signal.SIGIO, lambda *_: None)
+    with open(cluster.get_data_directory(LEARNER) / "wal/manifest", "rb") as manifest:
+        if is_loading:
+            fcntl.fcntl(manifest, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        cluster.start_node(LEARNER)
+        if is_loading:
+            wait_until(lambda: "starting" in cluster.get_status()[LEARNER]["reason"])
+        else:
+            cluster.get_node_status(LEARNER)
+        removal = subprocess.Popen(
+            [BINARY, "member", "remove", "--config", cluster.config_path, LEARNER],
+            stderr=subprocess.PIPE, text=True)
+        time.sleep(2 if is_loading else 0)  # The command first finds the learner loading.
+    with removal:
+        assert any(f"it lacks log entries that {LEARNER} may have" in line
+                   for line in removal.stderr)
         cluster.inject_fault("heal")
         errors = removal.stderr.read()
         assert removal.wait() == 0, errors

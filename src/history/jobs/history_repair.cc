@@ -255,6 +255,14 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   if (report) end = std::min(end, report->oldest_position);
   unavailable = {missing.range.first, std::clamp(end - 1, missing.range.first, missing.range.last)};
   const HistoryPage page = report ? *report : HistoryPage();
+  // Such a replica would report archived entries as trimmed, so it must not become ready.
+  if (checker_ == nullptr && page.is_trimmed && unavailable.last > page.dropped_position &&
+      options_.archive.abandoned_location.empty()) {
+    return make_error(
+        "the peers have archived position {}, but this replica has no archive; add theirs to its "
+        "configuration, or name it in log.abandoned_archive",
+        std::exchange(unavailable, {}).last);
+  }
   // What precedes the archive needs no store, so that this replica records it before it is ready.
   if (const CatalogSummary summary = catalog_.get_summary();
       checker_ != nullptr && unavailable.first <= page.dropped_position &&

@@ -239,6 +239,23 @@ TEST_F(SoleCopyTest, TrimmedPrefixIsTakenFromTheArchivesRecord) {
   expect_trimmed_before(0, {1}, {1001});
 }
 
+TEST_F(LastCopyTest, ReplicaWithoutThePeersArchiveNeitherTrimsNorBecomesReady) {
+  options.retention_bytes = kLimitBytes;
+  for (const ReplicaIndex index : {0U, 1U})
+    ASSERT_TRUE(open_replica(index) && archive_through(index, 2000) && wait_for_trim(index, 1000));
+  run_for(200ms);  // The trims end.
+  options.retention_bytes = 0;
+  archive_store = nullptr;
+  ASSERT_TRUE(open_without_history(2, 2000));
+  run_for(200ms);
+  EXPECT_FALSE(get_source(2)({Position{1}, 1}));
+  EXPECT_GT(replicas[2].history->get_missing_count(), replicas[2].history->get_lost_count());
+  options.archive.abandoned_location = "/archive/cluster";
+  const Status status = open_replica(2);
+  ASSERT_TRUE(status) << status.get_error().message;
+  EXPECT_TRUE(wait_for_repair(2)) << replicas[2].history->get_missing_count();
+}
+
 TEST_F(LastCopyTest, EntryWithAnotherTimeStopsNoArchiving) {
   options.retention_bytes = kLimitBytes;
   ASSERT_TRUE(open_replica(0) && archive_through(0, 200));
