@@ -69,7 +69,8 @@ MonotonicTime Replica::poll(ClockReading now) {
   inputs_.now = now;
   context_.wake_time = kNever;
   divergence_detector_.record_own_progress();
-  proxies_.set_results_withheld(divergence_detector_.find_disputed_index().has_value());
+  const bool is_log_disputed = leader_ && commit_witnesses_.is_log_disputed();
+  proxies_.set_results_withheld(is_log_disputed || divergence_detector_.find_disputed_index());
   executor_.collect_results(leader_.has_value());
   if (now.monotonic >= next_tick_time_) context_.self == kLearnerIndex ? tick_learner() : tick();
   if (std::exchange(polled_log_id_, get_log_id()) != get_log_id()) [[unlikely]] {
@@ -86,7 +87,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   poll_catch_up();
   if (is_participating()) poll_gap();
   if (lineage_tracker_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
-  incarnation_recorder_.poll(leader_.has_value());
+  incarnation_recorder_.poll(leader_ && !commit_witnesses_.is_log_disputed());
   if (context_.state != ReplicaState::kDiverged) {
     executor_.submit_entries(leader_.has_value(),
                              follower_ && leader_timer_.get_waiting_duration() >= kMaxAdaptedDelay);
@@ -169,6 +170,10 @@ void Replica::tick() {
   if (is_participating()) {
     if (auto reason = divergence_detector_.find_divergence())
       stop_on_contradiction(*std::move(reason));
+  }
+  if (const auto reason = leader_ ? commit_witnesses_.find_missing_commit() : std::nullopt) {
+    CIDREL_PROBE("protocol.witness_exposed_rollback");
+    start_recovery(*reason + ", so the voters were started from old disks");
   }
   if (is_participating() && disk_marks_.is_leader_missing_commits()) discard_abandoned_state();
   if (context_.state != ReplicaState::kRestarting) disk_marks_.update();
@@ -277,6 +282,7 @@ void Replica::end_role(ReplicaState next_state) {
   proxies_.reset_view();
   zone_relay_.reset();
   leadership_.record_role_end();
+  commit_witnesses_.reset_role();
   inputs_.state = next_state;
   needs_heartbeat_round_ = true;
   next_tick_time_ = context_.now.monotonic;
@@ -345,8 +351,8 @@ void Replica::handle_missing_commit() {
   // Any of the disks may be the old one. Without this one, the rest need a further disk, or an
   // accepted loss.
   start_recovery(fmt::format(
-      "a proxy knows that index {} was committed, but the logs of a majority end at index {}, so "
-      "one of their disks is an old one",
+      "a proxy or a learner knows that index {} was committed, but the logs of a majority end at "
+      "index {}, so one of their disks is an old one",
       commit.index, context_.log.get_last_staged_point().index));
 }
 

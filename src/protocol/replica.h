@@ -13,6 +13,7 @@
 #include "protocol/election/leadership_policy.h"
 #include "protocol/election/view_change.h"
 #include "protocol/membership/learner.h"
+#include "protocol/recovery/commit_witnesses.h"
 #include "protocol/recovery/disk_marks.h"
 #include "protocol/recovery/divergence_detector.h"
 #include "protocol/recovery/id_loss_survey.h"
@@ -83,6 +84,9 @@ class Replica {
   // Takes the operator's word that the disk was not rolled back. It is idempotent, and durable once
   // ReplicaStatus::disk_state is kConfirmed. Fails for a disk that is incomplete, new or a copy.
   Status confirm_disk(ClockReading now);
+  void set_archive_evidence(const ArchiveEvidence& evidence) {
+    commit_witnesses_.set_archive_evidence(evidence);
+  }
   // Call it before the first message. The replica then takes no part until every peer has reported
   // its id_loss_count. The survey ends once this replica has the highest count.
   void start_id_loss_survey() { id_loss_survey_.emplace(context_.peers.get_all()); }
@@ -114,6 +118,9 @@ class Replica {
   bool handle_learner_message(PeerId source, const Message& message);
   void answer_learner(PeerId learner, const LearnerRequest& request);
   void tick_learner();
+  void report_to_voters();
+  // For the messages that let learners and voters check each other's log and state.
+  void handle_comparison_message(PeerId source, const Message& message);
   bool has_abandoned_entries() const;
   void follow_log(const LearnerReply& source);
   bool is_of_later_generation(View commit_view) const;
@@ -139,6 +146,7 @@ class Replica {
   void handle_from_replica(ReplicaIndex source, const ViewHistory& history);
   void handle_from_replica(ReplicaIndex source, const RecoveryRequest& request);
   void handle_from_replica(ReplicaIndex source, const RecoveryReply& reply);
+  void handle_from_replica(ReplicaIndex source, const ShutdownWait& wait);
   void handle_from_replica(ReplicaIndex source, const Relayed& relayed);
   void handle_from_replica(ReplicaIndex source, const ZoneCopy& copy);
 
@@ -149,6 +157,8 @@ class Replica {
   void deliver_own_messages();
   void send_heartbeats(ReplicaMask destinations, bool needs_answer);
   void detect_own_pause();
+  // Whether `heartbeat` echoes one that this process has no memory of sending.
+  bool echoes_unsent_heartbeat(const Heartbeat& heartbeat) const;
   void update_buffers();
   void update_leadership();
   void update_lineage();
@@ -208,6 +218,7 @@ class Replica {
   LeadershipPolicy leadership_;
   LeaderTimer& leader_timer_ = leadership_.get_leader_timer();
   DivergenceDetector divergence_detector_;
+  CommitWitnesses commit_witnesses_{context_};
   IncarnationRecorder incarnation_recorder_;
   LogId polled_log_id_;
   const uint32_t generation_;
@@ -223,6 +234,8 @@ class Replica {
   std::unique_ptr<ZoneRelay> zone_relay_;     // From a leader's or follower's first relayed batch.
   uint64_t zone_relay_count_ = 0;
   bool has_learner_discarded_ = false;  // Since it last joined a log.
+  MonotonicTime next_report_time_;      // Of report_to_voters().
+  uint64_t digest_request_count_ = 0;
   bool is_confirmed_by_operator_ = false;
   ReplicaMask bootstrap_peers_ = 0;  // They have answered this process before their first entry.
   uint64_t recovery_count_ = 0;
@@ -237,6 +250,9 @@ class Replica {
   MonotonicTime scheduled_tick_time_;
   MonotonicTime resume_time_ = MonotonicTime::min();  // The end of the process's last long pause.
   MonotonicTime last_heartbeat_time_;
+  MonotonicTime last_send_time_ = inputs_.now.monotonic;  // Of any heartbeat.
+  // The heartbeats before and after the last long interval without one.
+  std::pair<MonotonicTime, MonotonicTime> silent_interval_;
   bool needs_heartbeat_round_ = true;
   ReplicaMask heartbeat_requesters_ = 0;
   MonotonicTime busy_until_;

@@ -268,6 +268,16 @@ void Replica::report_disk_state(ReplicaStatus& status) const {
       (has_leader && count_replicas(members & ~unregistered_peers) >= quorums.get_majority())) {
     return;
   }
+  const ReplicaMask waiting_peers = members & context_.peers.select([&](const Peer& peer) {
+    return peer.shutdown_wait_time > context_.now.monotonic - kPeerTimeout;
+  });
+  if (count_replicas(members & ~waiting_peers) < quorums.get_majority()) {
+    status.reason = fmt::format(
+        "a majority needs {}, which first needs a replica that it reached at its last stop; its "
+        "status names those",
+        format_replicas(waiting_peers));
+    return;
+  }
   const bool has_quorum = quorums.is_view_change_quorum(members, unconfirmed);
   if (has_quorum && (members & ~context_.ambiguous_logs) != 0) return;
   status.awaits_disk_confirmation = true;

@@ -5,6 +5,7 @@
 #include "base/replica_names.h"
 #include "protocol/membership/generation_entry.h"
 #include "protocol/membership/membership_change.h"
+#include "protocol/membership/peer_router.h"
 #include "protocol/replica.h"
 
 namespace cidrel {
@@ -94,10 +95,37 @@ void Replica::answer_learner(PeerId learner, const LearnerRequest& request) {
                                     .commit_position = context_.execution.get_commit_position()});
 }
 
+void Replica::handle_comparison_message(PeerId source, const Message& message) {
+  if (const auto* reply = std::get_if<DigestReply>(&message)) {
+    if (learner_ && source.value < context_.quorums.get_replica_count() && !has_abandoned_entries())
+      divergence_detector_.compare_peer_digest(source.value, reply->digest);
+  } else if (!is_unrouted_member(source) || context_.self == kLearnerIndex) {
+    return;
+  } else if (const auto* request = std::get_if<DigestRequest>(&message)) {
+    if (context_.state != ReplicaState::kNormal) return;
+    context_.outbox.send(
+        source, DigestReply{divergence_detector_.choose_heartbeat_digest(request->sequence)});
+  } else if (const auto* commit = std::get_if<LearnerCommit>(&message)) {
+    if (leader_) return commit_witnesses_.compare_learner_commit(commit->point);
+    context_.proxy_commit.merge({commit->view, commit->point.index});
+  }
+}
+
+void Replica::report_to_voters() {
+  if (context_.now.monotonic < next_report_time_) return;
+  next_report_time_ = context_.now.monotonic + kIdleHeartbeatInterval;
+  report_learner_commit(context_);
+  if (learner_)
+    context_.outbox.multicast(context_.peers.get_all(), DigestRequest{++digest_request_count_});
+}
+
 void Replica::tick_learner() {
   const MonotonicTime now = context_.now.monotonic;
   next_tick_time_ = now + kIdleHeartbeatInterval;
+  report_to_voters();
   if (!learner_) return;  // It has diverged.
+  if (auto reason = divergence_detector_.find_divergence())
+    return stop_on_contradiction(*std::move(reason));
   next_tick_time_ = learner_->tick(executor_.get_final_index());
   compactor_.update(executor_.get_final_index());
   context_.admission.update(now,

@@ -1,5 +1,6 @@
 // How the replica routes each message to its current role, and the heartbeats that it exchanges.
 
+#include "base/coverage.h"
 #include "protocol/commit/zone_relay.h"
 #include "protocol/replica.h"
 #include "protocol/types/leader_payload.h"
@@ -46,6 +47,8 @@ void Replica::handle_message(ClockReading now, PeerId source, ByteView message) 
   current_message_ = message;
   LogId log_id;
   std::optional<Message> decoded = decode_message(message, &log_id);
+  if (decoded && (source.value >= kMaxReplicas || learner_) && log_id == context_.get_log_id())
+    handle_comparison_message(source, *decoded);
   if (decoded && handle_learner_message(source, *decoded)) return;
   if (id_loss_survey_ && decoded) [[unlikely]] {
     const auto* heartbeat = std::get_if<Heartbeat>(&*decoded);
@@ -181,6 +184,10 @@ void Replica::handle_from_replica(ReplicaIndex, const ZoneCopy& copy) {
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbeat) {
+  if (is_participating() && echoes_unsent_heartbeat(heartbeat)) [[unlikely]] {
+    CIDREL_PROBE("protocol.memory_snapshot_detected");
+    start_recovery("this process was resumed from a snapshot, and has forgotten later votes");
+  }
   const Heartbeat& previous = context_.peers[source].heartbeat;
   // A late duplicate would make a dead peer appear alive.
   if (heartbeat.boot_nonce == previous.boot_nonce &&
@@ -208,6 +215,14 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
   }
   const bool is_same_log = heartbeat.lineage.id == context_.get_log_id();
   apply_heartbeat(source, is_same_log ? heartbeat : lineage_tracker_.redact_heartbeat(heartbeat));
+}
+
+// A resumed snapshot's clock either continues, or jumps over the time for which the original ran.
+bool Replica::echoes_unsent_heartbeat(const Heartbeat& heartbeat) const {
+  if (heartbeat.echoed_boot_nonce != context_.boot_nonce || !heartbeat.echo) return false;
+  const MonotonicTime sent = heartbeat.echo->sent;
+  return sent > last_send_time_ ||
+         (sent > silent_interval_.first && sent < silent_interval_.second);
 }
 
 void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
@@ -271,6 +286,8 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
 void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   if (destinations == 0) return;
   const MonotonicTime now = context_.now.monotonic;
+  if (now > last_send_time_ + kPeerTimeout) silent_interval_ = {last_send_time_, now};
+  last_send_time_ = std::max(last_send_time_, now);
   const Metadata& metadata = context_.metadata.get();
   const LogIndex final_index = executor_.get_final_index();
   Heartbeat heartbeat{.control_fingerprint = context_.control_fingerprint,
@@ -331,6 +348,12 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
     }
     context_.outbox.send(PeerId{replica}, heartbeat);
   });
+  if (const ReplicaMask awaited_peers = find_awaited_shutdown_peers()) [[unlikely]]
+    context_.outbox.multicast(destinations, ShutdownWait{awaited_peers});
+}
+
+void Replica::handle_from_replica(ReplicaIndex source, const ShutdownWait&) {
+  inputs_.peers[source].shutdown_wait_time = context_.now.monotonic;
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const Sync& sync) {

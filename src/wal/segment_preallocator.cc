@@ -134,9 +134,10 @@ void SegmentPreallocator::poll(MonotonicTime now, const LogProgress& progress) {
       return seal_segments(first_segment, progress.last_chunk_index);
     });
   }
+  // A trim recycles nothing beyond `max_segment_count_`, even while the limit is extended.
   const bool needs_segment =
       append_block + kMinSpareSegments * blocks_per_segment_ > get_end_block() &&
-      get_end_block() < (first_segment_ + get_segment_limit()) * blocks_per_segment_;
+      get_end_block() < (first_segment_ + max_segment_count_) * blocks_per_segment_;
   const bool is_oldest_released =
       oldest_sealed_index_ && *oldest_sealed_index_ < log_.get_retained_index();
   if ((oldest_sealed_index_ && now >= next_trim_time_) ||

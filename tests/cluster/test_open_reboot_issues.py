@@ -1,4 +1,4 @@
-"""The advice that `cidrel status` gives after a reboot, including its open bugs."""
+"""The advice that `cidrel status` gives after a reboot."""
 
 import shutil
 
@@ -11,10 +11,6 @@ from test_rebooted_disks import (REBOOTED, assert_write_waits, commit_credit, re
                                  start_bare_majority, wait_for_field)
 
 pytestmark = pytest.mark.release_only
-
-
-class KnownIssue(Exception):
-    """The expected failure. Any other exception fails the test."""
 
 
 def test_copied_replica_advises_confirm_disk_instead_of_accept_loss(start_cluster, tmp_path):
@@ -33,8 +29,6 @@ def test_copied_replica_advises_confirm_disk_instead_of_accept_loss(start_cluste
     assert "confirm-disk" in reason and "accept-loss" not in reason
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue,
-                   reason="a replica's reason ignores the shutdown records of its peers")
 def test_peer_does_not_advise_confirm_disk_while_a_shutdown_peer_is_missing(start_cluster):
     cluster, (_, shutdown_peer), (other_peer,) = start_bare_majority(start_cluster, 3)
     power_off_replicas(cluster, REBOOTED, is_planned=True)
@@ -48,5 +42,4 @@ def test_peer_does_not_advise_confirm_disk_while_a_shutdown_peer_is_missing(star
 
     wait_until(lambda: cluster.get_node_status(other_peer)["protocol_state"] != "restarting")
     reason = wait_for_field(cluster, other_peer, "unconfirmed_replicas", [REBOOTED])["reason"]
-    if "`cidrel confirm-disk` resumes" in reason:
-        raise KnownIssue(reason)
+    assert "confirm-disk" not in reason and "at its last stop" in reason

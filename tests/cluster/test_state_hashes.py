@@ -8,12 +8,31 @@ from test_packaging import build_example
 pytestmark = pytest.mark.release_only
 
 
-def test_leader_with_another_state_hash_stops(create_cluster, tmp_path):
+@pytest.fixture(scope="module")
+def program(tmp_path_factory):
+    """KV.SET stores the environment variable VALUE."""
     def read_value_from_environment(text):
         return "#include <cstdlib>\n" + text.replace("state.put(key, command.arguments[1].bytes);",
                                                      'state.put(key, std::getenv("VALUE"));')
 
-    program = build_example("key_value", tmp_path, read_value_from_environment)
+    return build_example("key_value", tmp_path_factory.mktemp("program"),
+                         read_value_from_environment)
+
+
+def test_learner_with_another_state_hash_stops(create_cluster, program):
+    cluster = create_cluster()
+    cluster.command = ("env", "VALUE=majority", program)
+    cluster.start("--replicas", 3, "--proxies", 1)
+    cluster.command = ("env", "VALUE=minority", program)
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    assert cluster.connect_client().execute_command("KV.SET", "request", "key", "") == [1, b"ok"]
+    wait_until(lambda: cluster.get_node_status("replica-3")["protocol_state"] == "diverged")
+    assert "state hash" in cluster.get_node_status("replica-3")["reason"]
+    cluster.wait_until_ready("replica-0", "replica-1", "replica-2", "proxy-0")
+
+
+def test_leader_with_another_state_hash_stops(create_cluster, program):
     cluster = create_cluster()
     cluster.command = ("env", "VALUE=majority", program)
     cluster.start("--replicas", 3, "--proxies", 1)

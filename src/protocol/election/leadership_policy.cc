@@ -246,22 +246,25 @@ Duration LeadershipPolicy::extend_view_change_timeout(Duration timeout) const {
   return timeout * (1 << view_change_doublings_) + 2 * get_own_delays().majority_round_trip;
 }
 
-// Otherwise this replica would need a state transfer before it could lead.
+// Otherwise this replica would need a state transfer before it could lead. If it has missed an
+// accepted loss, it must copy the log of a peer that has not.
 bool LeadershipPolicy::has_current_log() const {
   const uint64_t epoch = get_epoch(context_.get_view());
-  const ReplicaMask trimmed_peers = context_.peers.select([&](const Peer& peer) {
+  const ReplicaMask epoch_peers = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(context_.now.monotonic) && peer.is_participating() &&
            get_epoch(peer.heartbeat.last_normal_view) == epoch &&
-           contains_replica(peer.heartbeat.reachable_replicas, context_.self) &&
-           peer.heartbeat.base_index > context_.log.get_commit_point();
+           contains_replica(peer.heartbeat.reachable_replicas, context_.self);
   });
-  return trimmed_peers == 0 && get_epoch(context_.metadata.get().last_normal_view) == epoch;
+  const ReplicaMask trimmed_peers = epoch_peers & context_.peers.select([&](const Peer& peer) {
+    return peer.heartbeat.base_index > context_.log.get_commit_point();
+  });
+  return trimmed_peers == 0 &&
+         (get_epoch(context_.metadata.get().last_normal_view) == epoch || epoch_peers != 0);
 }
 
 LogIndex LeadershipPolicy::find_required_commit_point() const {
   const uint64_t epoch = get_epoch(context_.get_view());
   LogIndex index;
-  if (get_epoch(context_.metadata.get().last_normal_view) != epoch) return index;
   for_each_replica(get_connected_peers(), [&](ReplicaIndex replica) {
     const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
     if (get_epoch(heartbeat.last_normal_view) == epoch && get_epoch(heartbeat.commit_view) == epoch)

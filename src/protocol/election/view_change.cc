@@ -143,16 +143,19 @@ ViewChange::Progress ViewChange::poll_candidate() {
     logs_ = {};
     exclusion_end_time_ = context_.now.monotonic + kRebuildTimeout;
   }
-  // A log from before an accepted loss counts toward the majority, since its replica has voted
-  // for nothing in this epoch. It is never chosen, because the candidate's last normal view is
-  // higher.
-  if (!is_installed_ && !rebuild_ && can_describe_log() && is_in_epoch()) select_logs();
+  if (!is_installed_ && !rebuild_ && can_describe_log()) select_logs();
   if (rebuild_) {
     const bool has_suffix_keys = fetch_suffix_keys();
     if (!rebuild_->has_chosen_suffix) {
-      const bool has_prefix = !rebuild_->prefix_installer ||
-                              rebuild_->prefix_installer->poll() == LogInstaller::Progress::kStaged;
-      if (!has_prefix || !has_suffix_keys) return Progress::kPending;
+      const LogInstaller::Progress prefix = rebuild_->prefix_installer
+                                                ? rebuild_->prefix_installer->poll()
+                                                : LogInstaller::Progress::kStaged;
+      // The accepted loss has abandoned some of the candidate's own entries.
+      if (prefix == LogInstaller::Progress::kContradiction &&
+          get_epoch(context_.get_commit_view()) < get_epoch(context_.get_view())) {
+        return Progress::kContradiction;
+      }
+      if (prefix != LogInstaller::Progress::kStaged || !has_suffix_keys) return Progress::kPending;
       (rebuild_->unverified | rebuild_->unconfirmed) != 0 ? choose_suffix_of_unverified_logs()
                                                           : choose_suffix();
     }
@@ -199,6 +202,9 @@ void ViewChange::select_logs() {
   unconfirmed &= members;
   if (ambiguous_selection_ == std::pair(members, unconfirmed)) return;
   const ReplicaIndex best = find_best_log(members);
+  // A log from before an accepted loss counts toward the majority, since its replica has voted for
+  // nothing in this epoch. It is never chosen.
+  if (get_epoch(logs_[best]->last_normal_view) != get_epoch(context_.get_view())) return;
   if (should_await_further_logs(members, *logs_[best])) return;
 
   rebuild_start_time_ = context_.now.monotonic;

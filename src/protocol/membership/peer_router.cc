@@ -5,11 +5,6 @@
 #include "base/peer_order.h"
 
 namespace cidrel {
-namespace {
-
-constexpr uint32_t kFirstUnroutedPeer = UINT32_MAX - kMaxMembers;
-
-}  // namespace
 
 PeerRouter::PeerRouter(MessageSender& sender, PeerRpcClient* client)
     : sender_(sender), client_(client) {

@@ -46,15 +46,20 @@ void DivergenceDetector::compare_heartbeat(ReplicaIndex peer, const Heartbeat& h
       heartbeat.view != context_.get_view()) {
     return;
   }
-  record_own_progress();
-  std::optional<StateDigest>& pending = comparison.pending_digest;
-  if (pending && compare_digest(*pending, comparison)) pending.reset();
-  if (!compare_digest(heartbeat.digest, comparison) && !pending) pending = heartbeat.digest;
+  compare_peer_digest(peer, heartbeat.digest);
 
   const ExecutionPoint point{heartbeat.execution.final_index, heartbeat.commit_position};
   if (point.position == Position() || compare_point(point, comparison)) return;
   comparison.newest_pending_point = point;
   if (!comparison.oldest_pending_point) comparison.oldest_pending_point = point;
+}
+
+void DivergenceDetector::compare_peer_digest(ReplicaIndex peer, const StateDigest& digest) {
+  record_own_progress();
+  PeerComparison& comparison = comparisons_[peer];
+  std::optional<StateDigest>& pending = comparison.pending_digest;
+  if (pending && compare_digest(*pending, comparison)) pending.reset();
+  if (!compare_digest(digest, comparison) && !pending) pending = digest;
 }
 
 // Idle replicas share their newest digest, and busy ones the periodic ones. Release 0.4.0 knows
@@ -110,7 +115,7 @@ LogIndex DivergenceDetector::find_majority_match(Agreement PeerComparison::* fie
   std::ranges::transform(comparisons_, indexes.begin(), [&](const PeerComparison& comparison) {
     return (comparison.*field).matched_index;
   });
-  indexes[context_.self] = context_.execution.get_final_index();
+  if (context_.self != kLearnerIndex) indexes[context_.self] = context_.execution.get_final_index();
   std::ranges::sort(indexes, std::greater<>());
   return indexes[context_.quorums.get_majority() - 1];
 }

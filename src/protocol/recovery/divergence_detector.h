@@ -19,6 +19,8 @@ class DivergenceDetector {
   void record_own_progress();
   void compare_heartbeat(ReplicaIndex peer, const Heartbeat& heartbeat);
 
+  // A learner gets only the digests, of its sources.
+  void compare_peer_digest(ReplicaIndex peer, const StateDigest& digest);
   // Returns the digest for a peer's heartbeat number `sequence`.
   StateDigest choose_heartbeat_digest(uint64_t sequence) const;
 

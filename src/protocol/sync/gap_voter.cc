@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/sync/log_installer.h"
 #include "protocol/types/generation.h"
 
 namespace cidrel {
@@ -41,7 +42,7 @@ bool GapVoter::is_needed() {
   if (leader_last_index_ <= leader_commit_point_ || !leader.is_leading ||
       leader.view != metadata.view || metadata.disk_state != DiskState::kConfirmed ||
       get_epoch(metadata.last_normal_view) != get_epoch(metadata.view) ||
-      context_.metadata.get_lineage().is_renewal_pending()) {
+      context_.metadata.get_lineage().is_renewal_pending() || !is_view_start_known(context_)) {
     return false;
   }
   // A later anchor would drop entries of which this replica may hold one of the last copies.
@@ -181,6 +182,7 @@ void join_gap_suffix(ReplicaContext& context) {
                          [&](const KeyedBatch& entry) { log.stage(entry.key, entry.batch); });
     context.metadata.install_acknowledged_view(anchor.view, anchor.designated_quorum);
     log.install_staged(context.metadata.get());
+    store_offered_view_start(context);
   }
   suffix.clear();
 }

@@ -77,16 +77,23 @@ bool is_view_start_known(const ReplicaContext& context) {
          context.metadata.compute_view_start_checksum() != 0;
 }
 
+void store_offered_view_start(ReplicaContext& context) {
+  const ViewHistory& history = context.offered_view_history;
+  if (history.log_id != context.get_log_id() ||
+      history.get_last_view() != context.metadata.get().last_normal_view) {
+    return;
+  }
+  context.metadata.set_view_history(std::exchange(context.offered_view_history, {}));
+  context.metadata.persist();
+}
+
 void install_view(ReplicaContext& context, uint8_t designated_quorum) {
   CIDREL_ASSERT(
       context.state == ReplicaState::kViewChange || context.state == ReplicaState::kRecovering,
       "view {}", context.get_view());
   context.metadata.install_view(designated_quorum, context.get_leader() == context.self);
   context.log.install_staged(context.metadata.get());
-  if (has_offered_view_start(context)) {
-    context.metadata.set_view_history(std::exchange(context.offered_view_history, {}));
-    context.metadata.persist();
-  }
+  store_offered_view_start(context);
   if (!context.metadata.is_disk_state_durable()) context.metadata.persist();
   context.may_be_rolled_back = false;
   context.proxy_commit = {};

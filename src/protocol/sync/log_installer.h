@@ -45,6 +45,8 @@ class LogInstaller {
 // Whether the leader's view history has arrived. A follower installs the view only then: without
 // the view's start, it could not detect after a restart that an old disk has reused the view.
 bool is_view_start_known(const ReplicaContext& context);
+// Stores ReplicaContext::offered_view_history, if it ends with the last normal view.
+void store_offered_view_start(ReplicaContext& context);
 // Makes the staged entries the log of the current view, and that view the last normal one.
 void install_view(ReplicaContext& context, uint8_t designated_quorum);
 // Stages the replica's own entries through `last_index`.

@@ -29,6 +29,7 @@ struct Peer {
   MonotonicTime last_echo_time;       // When a heartbeat last echoed a newer one of this replica.
   uint64_t sent_heartbeat_count = 0;  // To the peer.
   double loss_share = 0;              // A moving average over the peer's heartbeats.
+  std::optional<MonotonicTime> shutdown_wait_time;  // Of its last ShutdownWait.
   // When the peer's first heartbeat arrived, or the last one with which it took part.
   MonotonicTime revocation_cutoff_time = kNever;
 

@@ -27,4 +27,24 @@ struct LearnerReply {
                 stored_index, commit_position)
 };
 
+// The learner's commit point, which outlives a rollback of the voters' disks. It is sent while no
+// leader is known to have stored it. Release 0.4.0 drops this message.
+struct LearnerCommit {
+  LogPoint point;
+  View view;  // One in which it was known to be committed.
+  CIDREL_FIELDS(point, view)
+};
+
+// A normal voter answers with the digest that its heartbeat number `sequence` would have. Release
+// 0.4.0 drops this message.
+struct DigestRequest {
+  uint64_t sequence = 0;
+  CIDREL_FIELDS(sequence)
+};
+
+struct DigestReply {
+  StateDigest digest;
+  CIDREL_FIELDS(digest)
+};
+
 }  // namespace cidrel

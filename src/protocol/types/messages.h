@@ -388,11 +388,19 @@ struct ZoneCopy {
   CIDREL_FIELDS(origin, neighbors, message)
 };
 
+// Accompanies each heartbeat while the sender waits for a peer of its ShutdownRecord. Release 0.4.0
+// drops this message.
+struct ShutdownWait {
+  ReplicaMask awaited_peers = 0;
+  CIDREL_FIELDS(awaited_peers)
+};
+
 // The order of the alternatives is part of the wire format.
 using Message = std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
                              PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest,
                              RecoveryReply, Relayed, ForwardedBatch, GroupResults, SupplyRequest,
-                             ViewHistory, ZoneCopy, LearnerRequest, LearnerReply>;
+                             ViewHistory, ZoneCopy, LearnerRequest, LearnerReply, LearnerCommit,
+                             DigestRequest, DigestReply, ShutdownWait>;
 
 // Returns nothing for another version, a malformed message, or a field outside its range. Every
 // message ends with its sender's LogId, which is stored in `log_id` unless that is null.

@@ -129,6 +129,24 @@ TEST_P(GapVoteScenario, PartOfTheFirstLogOfAViewIsNotAcknowledged) {
       200ms);
 }
 
+// Without it, a restart could not tell this view from one that a rolled-back leader has reused.
+TEST_P(GapVoteScenario, ViewEnteredAfterAGapIsStoredWithItsStart) {
+  start_cluster_with_trimmed_log();
+  move_leadership_to(1);
+  move_leadership_to(0);
+  const RuleId rule = commit_after_gap();
+  get_network().add_rule({.types = kMessageTypes<ViewHistory>});
+  const auto checksum = std::make_shared<std::optional<uint64_t>>();
+  get_network().add_observer([=](HostIndex source, HostMask, const Message& message) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&message);
+    if (source == 2 && heartbeat && heartbeat->state == ReplicaState::kNormal && !*checksum)
+      *checksum = heartbeat->view_start_checksum;
+  });
+  get_network().remove_rule(rule);
+  wait_until("replica 2 to follow", [&] { return checksum->has_value(); });
+  EXPECT_NE(*checksum, 0u);
+}
+
 TEST_P(GapVoteScenario, RebootedReplicaDoesNotVote) {
   start_cluster_with_trimmed_log();
   drop_calls_of_replica_2();

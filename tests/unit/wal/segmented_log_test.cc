@@ -234,6 +234,25 @@ TEST_F(SegmentedLogTest, KeepsEntriesForPeerUntilItHasThem) {
   EXPECT_EQ(stored_->count_sealed_bytes_from({}), 0);
 }
 
+TEST_F(SegmentedLogTest, ExtendedLogGrowsWhileSurplusSegmentsAreRemoved) {
+  options.max_bytes = 8 * options.segment_bytes;
+  restart_replica();
+  stored_->retain_from(StoredLog::kRetainNothing);
+  wal->retain_for_peers({1});
+  while (stored_->count_sealed_bytes_from({}) < 4 * options.max_bytes) {
+    commit_entries(20);
+    publish_checkpoint();
+  }
+  while (wal->has_capacity()) commit_entries(2);
+  wal->retain_for_peers(log_->get_last_index() + 1);
+  ASSERT_TRUE(run_for(300ms));
+  ASSERT_GT(stored_->count_sealed_bytes_from({}), options.max_bytes);
+
+  wal->extend_size_limit(true);
+  ASSERT_TRUE(run_for(300ms));
+  EXPECT_TRUE(wal->has_capacity());
+}
+
 TEST_F(SegmentedLogTest, EntriesForPeerYieldToLowDiskSpace) {
   stored_->retain_from({801});
   wal->retain_for_peers({1});

@@ -1,0 +1,65 @@
+#include "protocol/recovery/commit_witnesses.h"
+
+#include "protocol/types/generation.h"
+
+namespace cidrel {
+
+void CommitWitnesses::compare_learner_commit(const LogPoint& point) {
+  const ReplicaLog& log = context_.log;
+  if (learner_conflict_ || point.index < log.get_base_index()) return;
+  if (point.index > log.get_last_index() || log.get_point(point.index).hash != point.hash)
+    learner_conflict_ = {context_.now.monotonic, point.index};
+}
+
+std::optional<std::string> CommitWitnesses::find_missing_commit() {
+  if (learner_conflict_ && has_led_since(learner_conflict_->time)) {
+    return fmt::format("a learner has committed an entry at index {} that the log of view {} lacks",
+                       learner_conflict_->index, context_.get_view());
+  }
+  const Position position = archive_.unmatched_position;
+  if (archive_.log_id != context_.get_log_id() || position == Position()) return std::nullopt;
+  if (!archive_observation_)
+    archive_observation_ = {context_.now.monotonic, context_.log.get_last_index()};
+  const LogIndex final_index = context_.execution.get_final_index();
+  const Position final_position = context_.execution.get_commit_position();
+  const bool is_shorter = final_index >= archive_observation_->index &&
+                          context_.execution.get_position_at(final_index) == final_position &&
+                          final_position < position && has_led_since(archive_observation_->time);
+  if (!is_shorter && !archive_.has_other_entry) return std::nullopt;
+  return fmt::format("the archive has a write at position {} that the log of view {} lacks",
+                     position, context_.get_view());
+}
+
+void CommitWitnesses::reset_role() {
+  learner_conflict_.reset();
+  archive_observation_.reset();
+}
+
+bool CommitWitnesses::has_led_since(MonotonicTime time) const {
+  const ReplicaMask followers = context_.peers.select([&](const Peer& peer) {
+    return peer.has_answered_since(time) && peer.is_participating() &&
+           peer.heartbeat.view == context_.get_view();
+  });
+  return count_replicas(followers) + 1 >= context_.quorums.get_majority();
+}
+
+void report_learner_commit(ReplicaContext& context) {
+  const LogPoint point = context.log.get_point(context.log.get_commit_point());
+  // An accepted loss or a renewal may have given up the entries from before it.
+  const LogLineage& lineage = context.metadata.get_lineage();
+  if (point.index == LogIndex{} || get_epoch(point.key.view) != get_epoch(context.get_view()) ||
+      lineage.is_renewal_pending() ||
+      (lineage.renewal_point && point.key.view < lineage.renewal_point->view)) {
+    return;
+  }
+  // Learner::handle_reply() marks the leader as lagging.
+  const ReplicaMask holding_leaders = context.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context.now.monotonic) && peer.heartbeat.is_lagging &&
+           peer.heartbeat.stored_index >= point.index;
+  });
+  if (holding_leaders != 0) return;
+  context.outbox.multicast(context.peers.get_all(),
+                           LearnerCommit{point, context.get_commit_view()});
+}
+
+}  // namespace cidrel

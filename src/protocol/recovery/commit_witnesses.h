@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/tracker/replica_context.h"
+
+namespace cidrel {
+
+// What the archive says about the log `log_id`.
+struct ArchiveEvidence {
+  LogId log_id;
+  bool is_awaited = false;  // The archive may still answer before the first result.
+  // Its last position, until this replica's entry there has been found equal. Otherwise 0.
+  Position unmatched_position;
+  bool has_other_entry = false;  // At `unmatched_position`.
+};
+
+// Compares a leader's log with what a learner or the archive knows to be committed under the same
+// LogId. Only a rollback of the voters' disks makes them differ. A witness that does not answer
+// changes nothing. See journal/commit-witnesses.md.
+class CommitWitnesses {
+ public:
+  explicit CommitWitnesses(const ReplicaContext& context) : context_(context) {}
+
+  void set_archive_evidence(const ArchiveEvidence& evidence) { archive_ = evidence; }
+  // The following calls are for the leader. Call reset_role() when its role ends.
+  void compare_learner_commit(const LogPoint& point);
+  // Call it every few milliseconds. Returns the reason once the log is proven to lack a commit.
+  std::optional<std::string> find_missing_commit();
+  // Whether the log may lack one. The leader must then send no result, and complete no recovery.
+  bool is_log_disputed() const {
+    return learner_conflict_ ||
+           (archive_.log_id == context_.get_log_id() &&
+            (archive_.is_awaited || archive_.unmatched_position != Position()));
+  }
+  void reset_role();
+
+ private:
+  // A witness's commit preceded `time`. So a leader that was still current then had it.
+  struct Observation {
+    MonotonicTime time;
+    LogIndex index;
+  };
+
+  bool has_led_since(MonotonicTime time) const;
+
+  const ReplicaContext& context_;
+  ArchiveEvidence archive_;
+  std::optional<Observation> learner_conflict_;     // With the learner's commit point.
+  std::optional<Observation> archive_observation_;  // With this log's last index.
+};
+
+// For a learner, also one that has diverged. Sends a LearnerCommit to the voters, if one is due.
+void report_learner_commit(ReplicaContext& context);
+
+}  // namespace cidrel

@@ -1,0 +1,95 @@
+"""A learner or the archive exposes a rollback of every voter's disk."""
+
+import shutil
+
+import pytest
+import redis
+
+from harness import wait_until
+from reboots import power_off_replicas
+from test_membership import list_names
+from test_old_disks import roll_back_in_place
+
+pytestmark = pytest.mark.release_only
+
+VOTERS, LEARNER = list_names(0, 1, 2), "replica-3"
+SHAPE = ("--replicas", 3, "--proxies", 1, "--set=network.polling=off",
+         "--set=proxy.request_timeout_ms=1000", "--set=storage.checkpoint_interval_bytes=65536")
+
+
+def try_append(cluster, request_id):
+    """Returns None after TIMEOUT or OVERLOADED, or while the proxy changes logs."""
+    try:
+        return cluster.connect_client().execute_command("LOG.APPEND", request_id, bytes(60_000))
+    except (redis.ResponseError, redis.ConnectionError):
+        return None
+
+
+def restart_voters(cluster, change_directory):
+    cluster.kill_nodes("proxy-0")
+    power_off_replicas(cluster, *VOTERS)
+    for name in VOTERS:
+        change_directory(cluster.get_data_directory(name), cluster.directory / f"snapshot-{name}")
+    for name in *VOTERS, "proxy-0":
+        cluster.start_node(name)
+
+
+def commit_after_snapshot(cluster):
+    """Takes snapshots of the voters' disks at position 1, and commits the positions 2 to 4."""
+    assert try_append(cluster, "kept")
+    restart_voters(cluster, shutil.copytree)
+    cluster.wait_until_ready()
+    for request_id in "first", "second", "third":
+        wait_until(lambda: try_append(cluster, request_id))
+
+
+def roll_back_voters(cluster):
+    restart_voters(cluster, lambda directory, snapshot: roll_back_in_place(snapshot, directory))
+
+
+def assert_service_stops(cluster, cause):
+    wait_until(lambda: any(cause in cluster.read_log(name) for name in VOTERS))
+    wait_until(lambda: sum(cluster.get_node_status(name)["disk_state"] == "incomplete"
+                           for name in VOTERS) >= 1)
+    assert try_append(cluster, "refused") is None
+
+
+@pytest.mark.parametrize("is_learner_late", [False, True])
+def test_learner_stops_rolled_back_voters(start_cluster, is_learner_late):
+    cluster = start_cluster(*SHAPE)
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    commit_after_snapshot(cluster)
+    wait_until(lambda: cluster.get_node_status(LEARNER)["commit_position"] == 4)
+    if is_learner_late:
+        cluster.stop_node(LEARNER)
+    roll_back_voters(cluster)
+    if is_learner_late:
+        for number in range(5):
+            wait_until(lambda: try_append(cluster, number))
+        cluster.start_node(LEARNER)
+    assert_service_stops(cluster, "a learner")
+    assert cluster.get_node_status(LEARNER)["commit_position"] == 4
+
+
+@pytest.mark.parametrize("is_archive_late", [False, True])
+def test_archive_stops_rolled_back_voters(start_cluster, tmp_path, is_archive_late):
+    archive, unmounted = tmp_path / "archive", tmp_path / "unmounted"
+    archive.mkdir()
+    cluster = start_cluster(*SHAPE, f"--set=log.archive_dir={archive}")
+    log_id = cluster.get_node_status("replica-0")["log_id"]
+    commit_after_snapshot(cluster)
+    wait_until(lambda: any(archive.rglob(f"{4:020}-*.segment")))
+    if is_archive_late:
+        archive.rename(unmounted)
+    roll_back_voters(cluster)
+    if is_archive_late:
+        for number in range(5):
+            wait_until(lambda: try_append(cluster, number))
+        unmounted.replace(archive)
+    assert_service_stops(cluster, "the archive has a write at position 4")
+
+    wait_until(lambda: cluster.run_with_config("accept-loss", "--confirm-data-loss",
+                                               check=False).returncode == 0)
+    wait_until(lambda: try_append(cluster, "resumed"))
+    assert cluster.get_node_status("replica-0")["log_id"] != log_id
