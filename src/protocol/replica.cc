@@ -304,6 +304,7 @@ void Replica::start_leading() {
   end_role(ReplicaState::kNormal);
   role_start_sequence_ = context_.wal.get_last_sequence();
   leader_.emplace(context_, proxies_, executor_, lag_tracker_);
+  commit_witnesses_.compare_learner_commits();
   if (context_.metadata.compute_view_start_checksum() != 0)
     context_.outbox.multicast(context_.peers.get_all(), context_.metadata.get_view_history());
   log_event(LogLevel::kInfo, "leading", "leading view {} from index {}", metadata.view,

@@ -12,7 +12,9 @@ namespace cidrel {
 
 // The protocol sees the members without a ReplicaIndex as this PeerId and the following ones.
 inline constexpr uint32_t kFirstUnroutedPeer = UINT32_MAX - kMaxMembers;
-constexpr bool is_unrouted_member(PeerId peer) { return peer.value >= kFirstUnroutedPeer; }
+constexpr bool is_unrouted_member(PeerId peer) {
+  return peer.value - kFirstUnroutedPeer < kMaxMembers;
+}
 
 // Translates between the transport's member slots and the replica indexes of one generation.
 // Initially each index is its own slot. Only call() is thread-safe.

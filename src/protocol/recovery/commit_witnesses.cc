@@ -4,11 +4,14 @@
 
 namespace cidrel {
 
-void CommitWitnesses::compare_learner_commit(const LogPoint& point) {
+void CommitWitnesses::compare_learner_commits() {
   const ReplicaLog& log = context_.log;
-  if (learner_conflict_ || point.index < log.get_base_index()) return;
-  if (point.index > log.get_last_index() || log.get_point(point.index).hash != point.hash)
-    learner_conflict_ = {context_.now.monotonic, point.index};
+  for (const auto& [log_id, point] : learner_commits_) {
+    if (learner_conflict_ || log_id != context_.get_log_id() || point.index < log.get_base_index())
+      continue;
+    if (point.index > log.get_last_index() || log.get_point(point.index).hash != point.hash)
+      learner_conflict_ = {context_.now.monotonic, point.index};
+  }
 }
 
 std::optional<std::string> CommitWitnesses::find_missing_commit() {

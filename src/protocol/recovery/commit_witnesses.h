@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 
@@ -24,8 +25,12 @@ class CommitWitnesses {
   explicit CommitWitnesses(const ReplicaContext& context) : context_(context) {}
 
   void set_archive_evidence(const ArchiveEvidence& evidence) { archive_ = evidence; }
+  void record_learner_commit(MemberSlot learner, const LogPoint& point) {
+    learner_commits_.at(learner) = {context_.get_log_id(), point};
+  }
   // The following calls are for the leader. Call reset_role() when its role ends.
-  void compare_learner_commit(const LogPoint& point);
+  // Call it at the start of the role, and after record_learner_commit().
+  void compare_learner_commits();
   // Call it every few milliseconds. Returns the reason once the log is proven to lack a commit.
   std::optional<std::string> find_missing_commit();
   // Whether the log may lack one. The leader must then send no result, and complete no recovery.
@@ -47,6 +52,8 @@ class CommitWitnesses {
 
   const ReplicaContext& context_;
   ArchiveEvidence archive_;
+  // Followers keep them too, or a successor could let the previous leader recover at once.
+  std::array<std::pair<LogId, LogPoint>, kMaxMembers> learner_commits_{};
   std::optional<Observation> learner_conflict_;     // With the learner's commit point.
   std::optional<Observation> archive_observation_;  // With this log's last index.
 };

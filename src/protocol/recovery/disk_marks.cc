@@ -53,8 +53,12 @@ DiskMarks::DiskClassification DiskMarks::classify_own_disk() {
     // A new disk of the first leader is also old if that leader has already synced entries.
     // A restored disk begins with one.
     const Heartbeat& heartbeat = peer.heartbeat;
-    // Snapshots are never simultaneous, and a renewal reads the later one too.
-    if (is_unverified_copy() && is_copied_disk(heartbeat.disk_state)) return false;
+    // Snapshots are never simultaneous, and a renewal reads the later one too. An incomplete disk
+    // may be a damaged snapshot.
+    if (is_unverified_copy() &&
+        (is_copied_disk(heartbeat.disk_state) || heartbeat.disk_state == DiskState::kIncomplete)) {
+      return false;
+    }
     return heartbeat.recorded_marks[context_.self] > start_mark_ ||
            (is_new && context_.self == 0 && heartbeat.view == View{} &&
             heartbeat.sync_point > context_.log.get_sync_point());

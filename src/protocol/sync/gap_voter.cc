@@ -96,6 +96,7 @@ void GapVoter::poll(bool may_start) {
     suffix.rewrite_records();
   }
 
+  if (suffix.get_anchor() && context_.metadata.get().is_resumed_copy()) report_unfillable_gap();
   if (!fetcher_ && may_start && is_needed()) start_fetcher();
   if (!fetcher_) return;
   // The leader has trimmed the next entry, so a majority commits without this replica.
@@ -109,6 +110,24 @@ void GapVoter::poll(bool may_start) {
     fetcher_->poll();
   }
   send_acknowledgement();
+}
+
+// Only the operator gives up the suffix, which may hold acknowledged writes.
+void GapVoter::report_unfillable_gap() {
+  const LogIndex anchor_index = context_.gap_suffix.get_anchor()->index;
+  const ReplicaMask lacking_peers = context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context_.now.monotonic) &&
+           (peer.lacks_log ||
+            (peer.is_participating() && peer.heartbeat.last_index < anchor_index));
+  });
+  if (lacking_peers != context_.peers.get_all() || context_.log.get_last_index() >= anchor_index ||
+      std::exchange(has_reported_gap_, true)) {
+    return;
+  }
+  log_event(LogLevel::kError, "copies_ambiguous",
+            "this copy holds entries after index {}, which may have been acknowledged, but no "
+            "copy has the log through that index",
+            anchor_index);
 }
 
 void GapVoter::store_entries() {

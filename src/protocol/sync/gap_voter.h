@@ -30,6 +30,7 @@ class GapVoter {
  private:
   bool is_needed();
   void start_fetcher();
+  void report_unfillable_gap();
   void store_entries();
   void record_pending_index(WalSequence sequence);
   void send_acknowledgement();
@@ -47,6 +48,7 @@ class GapVoter {
   LogIndex reported_index_;
   MonotonicTime last_ack_time_;
   uint64_t streamed_bytes_at_rewrite_ = 0;
+  bool has_reported_gap_ = false;
 };
 
 // Whether the log has reached the anchor of the GapSuffix, which is then due for join_gap_suffix().
