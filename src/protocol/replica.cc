@@ -172,7 +172,6 @@ void Replica::tick() {
       stop_on_contradiction(*std::move(reason));
   }
   if (const auto reason = leader_ ? commit_witnesses_.find_missing_commit() : std::nullopt) {
-    CIDREL_PROBE("protocol.witness_exposed_rollback");
     start_recovery(*reason + ", so the voters were started from old disks");
   }
   if (is_participating() && disk_marks_.is_leader_missing_commits()) discard_abandoned_state();

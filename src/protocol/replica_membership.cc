@@ -106,7 +106,7 @@ void Replica::handle_comparison_message(PeerId source, const Message& message) {
     context_.outbox.send(
         source, DigestReply{divergence_detector_.choose_heartbeat_digest(request->sequence)});
   } else if (const auto* commit = std::get_if<LearnerCommit>(&message)) {
-    commit_witnesses_.record_learner_commit(source.value - kFirstUnroutedPeer, commit->point);
+    commit_witnesses_.record_learner_commit(source.value - kFirstUnroutedPeer, *commit);
     if (leader_) return commit_witnesses_.compare_learner_commits();
     context_.proxy_commit.merge({commit->view, commit->point.index});
   }

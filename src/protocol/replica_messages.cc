@@ -1,6 +1,5 @@
 // How the replica routes each message to its current role, and the heartbeats that it exchanges.
 
-#include "base/coverage.h"
 #include "protocol/commit/zone_relay.h"
 #include "protocol/replica.h"
 #include "protocol/types/leader_payload.h"
@@ -185,7 +184,6 @@ void Replica::handle_from_replica(ReplicaIndex, const ZoneCopy& copy) {
 
 void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbeat) {
   if (is_participating() && echoes_unsent_heartbeat(heartbeat)) [[unlikely]] {
-    CIDREL_PROBE("protocol.memory_snapshot_detected");
     start_recovery("this process was resumed from a snapshot, and has forgotten later votes");
   }
   const Heartbeat& previous = context_.peers[source].heartbeat;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "disk/data_layout.h"
+#include "history/object_store/object_store.h"
 #include "protocol/log/wal_replay.h"
 #include "replica/logged_versions.h"
 #include "storage/transfer/transfer_messages.h"
@@ -134,6 +135,16 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                                *node->execution_, *node->router_, peer_list, replica_identity,
                                protocol.trust_rebooted_disks, create_replica, infer_versions},
                               std::move(restored), read_clock()));
+  std::shared_ptr<ObjectStore> archive_store = storage.archive_store;
+  if (!archive_store) {
+    CIDREL_ASSIGN_OR_RETURN(archive_store,
+                            create_object_store(storage.file_system, options.history.archive, ""));
+  }
+  if (archive_store) {
+    node->archive_witness_.emplace(std::move(archive_store), storage.cluster_id,
+                                   node->get_history(), environment.wal_runner_factory,
+                                   node->origin_.was_mark_missing());
+  }
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
                           ReadCheckpointFileRequest::kMethod);
   node->storage_->register_methods(registry);
@@ -157,6 +168,10 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
   update_high_water_mark(wal_->get_durable_sequence());
   if (log_repairer_) log_repairer_->poll(now.monotonic, get_replica());
+  if (archive_witness_) {
+    get_replica().set_archive_evidence(
+        archive_witness_->poll(now.monotonic, final_log_id_, execution_->get_commit_position()));
+  }
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime protocol_time, generations_->poll(now));
   io_scheduler_->set_in_majority(get_replica().is_in_committing_majority());
   // With Durability::kMemory, a record is durable as soon as it is appended.

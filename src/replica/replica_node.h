@@ -10,6 +10,7 @@
 #include "protocol/replica.h"
 #include "protocol/types/log_rpc.h"
 #include "protocol/types/options.h"
+#include "replica/archive_witness.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
 #include "replica/generation_manager.h"
@@ -117,6 +118,7 @@ class ReplicaNode {
   std::unique_ptr<LogPageService> page_service_;
   std::unique_ptr<GenerationManager> generations_;
   std::optional<LogRepairer> log_repairer_;
+  std::optional<ArchiveWitness> archive_witness_;
   LogIndex held_index_;  // See RestoredReplica.
 };
 

@@ -1,6 +1,7 @@
 """A learner or the archive exposes a rollback of every voter's disk."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 import redis
@@ -44,7 +45,13 @@ def commit_after_snapshot(cluster):
 
 
 def roll_back_voters(cluster):
-    restart_voters(cluster, lambda directory, snapshot: roll_back_in_place(snapshot, directory))
+    def roll_back(directory, snapshot):
+        for path in list(filter(Path.is_file, directory.rglob("*"))):
+            if not (snapshot / path.relative_to(directory)).exists():
+                path.unlink()
+        roll_back_in_place(snapshot, directory)
+
+    restart_voters(cluster, roll_back)
 
 
 def assert_service_stops(cluster, cause):

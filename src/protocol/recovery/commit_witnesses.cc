@@ -4,14 +4,39 @@
 
 namespace cidrel {
 
+void CommitWitnesses::record_learner_commit(MemberSlot learner, const LearnerCommit& commit) {
+  LearnerEvidence& evidence = learners_.at(learner);
+  if (evidence.log_id != context_.get_log_id() || evidence.commit.point != commit.point)
+    evidence = {.log_id = context_.get_log_id()};
+  evidence.commit = commit;
+  // A follower compares it too, so that it has the outcome if it leads next.
+  if (context_.state == ReplicaState::kNormal) contradicts_log(evidence);
+}
+
 void CommitWitnesses::compare_learner_commits() {
-  const ReplicaLog& log = context_.log;
-  for (const auto& [log_id, point] : learner_commits_) {
-    if (learner_conflict_ || log_id != context_.get_log_id() || point.index < log.get_base_index())
-      continue;
-    if (point.index > log.get_last_index() || log.get_point(point.index).hash != point.hash)
-      learner_conflict_ = {context_.now.monotonic, point.index};
+  for (LearnerEvidence& evidence : learners_) {
+    if (!learner_conflict_ && evidence.log_id == context_.get_log_id() && contradicts_log(evidence))
+      learner_conflict_ = {context_.now.monotonic, evidence.commit.point.index};
   }
+}
+
+bool CommitWitnesses::contradicts_log(LearnerEvidence& evidence) const {
+  const ReplicaLog& log = context_.log;
+  const LogPoint& point = evidence.commit.point;
+  if (point.index > log.get_last_index()) return true;
+  if (point.index >= log.get_base_index()) return log.get_point(point.index).hash != point.hash;
+  // A learner that lags compares the hash itself, with the next page, and diverges if it differs.
+  if (!evidence.commit.has_diverged) return false;
+  if (!evidence.has_other_stored_entry) {
+    evidence.has_other_stored_entry = std::make_shared<bool>(false);
+    context_.page_source.read_page(
+        context_.self, {point.index, point.index, kMaxLogPageBytes},
+        [point, differs = evidence.has_other_stored_entry](const Result<LogPage>& page) {
+          *differs =
+              page && page->range.last.index == point.index && page->range.last.hash != point.hash;
+        });
+  }
+  return *evidence.has_other_stored_entry;
 }
 
 std::optional<std::string> CommitWitnesses::find_missing_commit() {
@@ -61,8 +86,9 @@ void report_learner_commit(ReplicaContext& context) {
            peer.heartbeat.stored_index >= point.index;
   });
   if (holding_leaders != 0) return;
-  context.outbox.multicast(context.peers.get_all(),
-                           LearnerCommit{point, context.get_commit_view()});
+  context.outbox.multicast(
+      context.peers.get_all(),
+      LearnerCommit{point, context.get_commit_view(), context.state == ReplicaState::kDiverged});
 }
 
 }  // namespace cidrel

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -25,9 +26,7 @@ class CommitWitnesses {
   explicit CommitWitnesses(const ReplicaContext& context) : context_(context) {}
 
   void set_archive_evidence(const ArchiveEvidence& evidence) { archive_ = evidence; }
-  void record_learner_commit(MemberSlot learner, const LogPoint& point) {
-    learner_commits_.at(learner) = {context_.get_log_id(), point};
-  }
+  void record_learner_commit(MemberSlot learner, const LearnerCommit& commit);
   // The following calls are for the leader. Call reset_role() when its role ends.
   // Call it at the start of the role, and after record_learner_commit().
   void compare_learner_commits();
@@ -48,12 +47,20 @@ class CommitWitnesses {
     LogIndex index;
   };
 
+  struct LearnerEvidence {
+    LogId log_id;
+    LearnerCommit commit;
+    // Set once the entry at that index is read from this replica's disk, and true if it differs.
+    std::shared_ptr<bool> has_other_stored_entry;
+  };
+
+  bool contradicts_log(LearnerEvidence& evidence) const;
   bool has_led_since(MonotonicTime time) const;
 
   const ReplicaContext& context_;
   ArchiveEvidence archive_;
   // Followers keep them too, or a successor could let the previous leader recover at once.
-  std::array<std::pair<LogId, LogPoint>, kMaxMembers> learner_commits_{};
+  std::array<LearnerEvidence, kMaxMembers> learners_{};
   std::optional<Observation> learner_conflict_;     // With the learner's commit point.
   std::optional<Observation> archive_observation_;  // With this log's last index.
 };

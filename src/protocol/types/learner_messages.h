@@ -32,7 +32,8 @@ struct LearnerReply {
 struct LearnerCommit {
   LogPoint point;
   View view;  // One in which it was known to be committed.
-  CIDREL_FIELDS(point, view)
+  bool has_diverged = false;
+  CIDREL_FIELDS(point, view, has_diverged)
 };
 
 // A normal voter answers with the digest that its heartbeat number `sequence` would have. Release

@@ -1,5 +1,6 @@
 // A replica acknowledges entries after a gap, and must keep them and its own log.
 
+#include "base/logging.h"
 #include "node/fault_injector.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -145,6 +146,38 @@ TEST_P(GapVoteScenario, ViewEnteredAfterAGapIsStoredWithItsStart) {
   get_network().remove_rule(rule);
   wait_until("replica 2 to follow", [&] { return checksum->has_value(); });
   EXPECT_NE(*checksum, 0u);
+}
+
+TEST_P(GapVoteScenario, CopyWhoseGapNoOtherCopyFillsAsksForAnAcceptedLoss) {
+  verifies_history_ = false;
+  options_.replica_count = 3;
+  start_cluster();
+  commit_credits(0, "alice", 1);
+  wait_for_convergence();
+  std::vector<DiskImage> images;
+  for (const ReplicaIndex index : {0, 1})
+    images.push_back(get_replica(index).get_disk().copy_image());
+  get_replica(2).crash();
+  commit_credits(0, "alice", 999);
+  commit_after_gap();
+  images.push_back(get_replica(2).get_disk().copy_image());
+  get_network().remove_all_rules();
+  for (const ReplicaIndex index : {0, 1, 2})
+    get_replica(index).restore_disk(images[index], RestoreEvidence::kInodeNumbers);
+  cluster_->abandon_served_logs();
+
+  bool is_reported = false;
+  const LogSink sink = get_log_sink();
+  set_log_sink([&](LogLevel, std::string_view event, const auto&) {
+    is_reported |= event == "copies_ambiguous";
+  });
+  cluster_->start_all();
+  world_.run_for(3s);
+  set_log_sink(sink);
+  EXPECT_TRUE(is_reported);
+  EXPECT_GE(get_replica(2).get_status().gap_last_index,
+            get_replica(2).get_status().gap_anchor_index + 5);
+  ASSERT_TRUE(cluster_->accept_loss());
 }
 
 TEST_P(GapVoteScenario, RebootedReplicaDoesNotVote) {

@@ -336,6 +336,25 @@ TEST_P(RenewalScenario, IncompleteDiskKeepsAWriteThatTheSnapshotsLack) {
   get_replica(0).wipe_disk();
 }
 
+TEST_P(RenewalScenario, DamagedLaterSnapshotLeavesTheOtherSnapshotsComplete) {
+  take_snapshots();
+  commit_credits(0, "alice", 300);
+  world_.run_for(300ms);
+  for (const char* path : {"/data/checkpoint/manifest", "/data/manifest-copy"})
+    get_replica(4).delete_file(path);
+  snapshots_[4] = get_replica(4).get_disk().copy_image();
+  verifies_history_ = false;
+  for (ReplicaHost& replica : cluster_->get_replicas())
+    replica.restore_disk(snapshots_[replica.get_index()], RestoreEvidence::kInodeNumbers);
+  cluster_->abandon_served_logs();
+  cluster_->set_forked_replicas(get_replica_mask(4));
+  cluster_->start_all();
+  wait_for_new_log_id();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 3);
+  get_replica(4).wipe_disk();
+  cluster_->set_forked_replicas(0);
+}
+
 TEST_P(RenewalScenario, OlderSnapshotRecoversAfterTheRenewedLogIsTrimmed) {
   take_snapshots();
   const DiskImage older_image = snapshots_[0];
