@@ -9,11 +9,11 @@
   - A follower reports to proxies only the commit point of its leader's syncs and its view's acknowledgements. This alone prevents the loss,
     whatever the source's release.
   - A replay takes the view of the last committed entry, and the last normal view also for an incomplete disk. A view's
-    installation indexes the entries that it commits at once, since only that record has the view.
+    installation indexes the entries that it commits at once, unless their last key has its view.
   - A leader that has no majority no longer makes a follower with later commits stop.
 - **Wrong guess:** That no loss follows because a minority commits nothing. The proxy's rule needs only one replica's word.
 - **Rejected:** The stored view as the label. It would claim that a view has started, and a replay drops a damaged log below its
   checkpoint's view.
-- **Cost:** One index record for each poll of an installation that commits entries.
+- **Cost:** One index record for each poll of an installation that commits entries of earlier views.
 - **Tests:** `FollowerReportsNoCommitPointThatOnlyAPageHasRaised`, `ReplayOfAnIncompleteDiskKeepsTheViewOfUnindexedCommits`,
   `ReplayDuringAViewChangeKeepsTheViewOfTheLastCommittedEntry`.
