@@ -6,8 +6,7 @@ namespace cidrel {
 
 void StorageOptions::visit_options(OptionVisitor& visitor) {
   constexpr uint64_t kMaximum = uint64_t{1} << 60;
-  visitor.visit_integer({"storage.checkpoint_interval_bytes",
-                         "Log bytes between checkpoints, and between comparisons of state hashes."},
+  visitor.visit_integer({"storage.checkpoint_interval_bytes", "Log bytes between checkpoints."},
                         checkpoint_interval_bytes, 1 << 16, 1 << 29);
   visitor.visit_integer({"storage.disk_reserve_bytes",
                          "Free disk space below which writes get NOSPACE. 0 is a tenth of the file "
