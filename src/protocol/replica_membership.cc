@@ -133,6 +133,12 @@ void Replica::tick_learner() {
                             compactor_.get_checkpoint_index() >= context_.log.get_commit_point());
   if (const std::optional<LearnerReply> successor = learner_->take_successor_log())
     return follow_log(*successor);
+  if (const std::optional<LogId> served = learner_->find_unrelated_served_log()) {
+    return stop_on_contradiction(fmt::format(
+        "a majority of the voters serves log_id {:?}, which does not continue this learner's "
+        "log_id {:?}, so it may have the only copy of acknowledged writes",
+        format_log_id(*served), format_log_id(get_log_id())));
+  }
   // Without the leader's keys, a learner cannot tell which entries an accepted loss has kept.
   if (has_abandoned_entries()) {
     learner_->reset_progress();

@@ -16,6 +16,7 @@ void Learner::handle_reply(ReplicaIndex source, const LearnerReply& reply) {
   if (reply.request.boot_nonce != context_.boot_nonce || sent < peer.heartbeat.sent || sent > now)
     return;
   const LogLineage& lineage = reply.lineage;
+  unrelated_logs_[source] = {};
   if (lineage.id != context_.get_log_id() ||
       get_epoch(reply.commit_view) != get_epoch(context_.get_view())) {
     peer.last_receive_time.reset();
@@ -29,9 +30,12 @@ void Learner::handle_reply(ReplicaIndex source, const LearnerReply& reply) {
                                }) == 0);
     const bool is_successor =
         own_id == LogId{} || may_leave_log || lineage.id == own_id || lineage.replaces_log(own_id);
-    if (is_successor && get_epoch(reply.commit_view) >= get_epoch(context_.get_view()) &&
-        (lineage.is_established || get_epoch(reply.commit_view) == 0)) {
-      successor_log_ = reply;
+    if (!lineage.is_established && get_epoch(reply.commit_view) > 0) return;
+    if (is_successor) {
+      if (get_epoch(reply.commit_view) >= get_epoch(context_.get_view())) successor_log_ = reply;
+    } else if (reply.is_normal && context_.log.get_last_index() != LogIndex{} &&
+               !context_.metadata.get_lineage().replaces_log(lineage.id)) {
+      unrelated_logs_[source] = {lineage.id, sent + kMaxLearnerLag};
     }
     return;
   }
@@ -46,7 +50,8 @@ void Learner::handle_reply(ReplicaIndex source, const LearnerReply& reply) {
   heartbeat.is_lagging = reply.is_leading;  // It is asked for pages last.
   heartbeat.reachable_replicas = get_mask(context_.self);
   heartbeat.checkpoint_index = reply.checkpoint_index;
-  heartbeat.stored_index = reply.stored_index;
+  // A voter fetches nothing again for its execution from a learner, which LogCompactor must know.
+  heartbeat.execution.final_index = heartbeat.stored_index = reply.stored_index;
   heartbeat.commit_position = reply.commit_position;
 
   if (reply.stored_index > highest_stored_index_) {
@@ -76,6 +81,18 @@ void Learner::reset_progress() {
   samples_.clear();
   current_time_.reset();
   highest_stored_index_ = {};
+  unrelated_logs_ = {};
+}
+
+std::optional<LogId> Learner::find_unrelated_served_log() const {
+  for (const UnrelatedLog& candidate : unrelated_logs_) {
+    const auto source_count = std::ranges::count_if(unrelated_logs_, [&](const UnrelatedLog& log) {
+      return log.id == candidate.id && context_.now.monotonic < log.expiry_time;
+    });
+    if (candidate.id != LogId{} && source_count >= context_.quorums.get_majority())
+      return candidate.id;
+  }
+  return std::nullopt;
 }
 
 bool Learner::has_source() const {

@@ -23,6 +23,8 @@ class Learner {
 
   // Returns, once, the reply of a source whose log replaces this member's.
   std::optional<LearnerReply> take_successor_log() { return std::exchange(successor_log_, {}); }
+  // Returns a log that a majority of the sources serves, and that is unrelated to this member's.
+  std::optional<LogId> find_unrelated_served_log() const;
   // Whether a live source has committed entries that this member lacks.
   bool has_source() const;
   // Whether it has executed what a voter had stored a second ago.
@@ -34,11 +36,17 @@ class Learner {
     LogIndex stored_index;
   };
 
+  struct UnrelatedLog {
+    LogId id;
+    MonotonicTime expiry_time;
+  };
+
   ReplicaContext& context_;
   PeerTable& peers_;
   const bool is_pending_voter_;
   std::optional<LearnerReply> successor_log_;
-  std::deque<Sample> samples_;  // Of the last second, and not yet executed.
+  PerReplica<UnrelatedLog> unrelated_logs_{};  // By source.
+  std::deque<Sample> samples_;                 // Of the last second, and not yet executed.
   std::optional<MonotonicTime> current_time_;
   LogIndex highest_stored_index_;
   MonotonicTime busy_until_;
