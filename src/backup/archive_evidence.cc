@@ -1,6 +1,7 @@
 #include "backup/archive_evidence.h"
 
 #include "base/logging.h"
+#include "config/table_reader.h"
 #include "disk/data_layout.h"
 #include "disk/file_util.h"
 #include "history/segment/segment_catalog.h"
@@ -17,11 +18,26 @@ std::string read_archive_directory(FileSystem& file_system, const StoredState& s
   return marker ? *marker : "";
 }
 
+// Only the source's file has the credentials of an object store.
+void warn_of_unlisted_store(FileSystem& file_system, const StoredState& stored,
+                            const ArchiveOptions& target_archive) {
+  const Result<HistoryBounds> bounds =
+      read_history_bounds(file_system, join_path(stored.directory, kHistoryDirectoryName));
+  if (!bounds || !bounds->archive_location.starts_with("http") ||
+      bounds->archive_location == join_path(target_archive.s3_url, stored.cluster_id)) {
+    return;
+  }
+  log_event(LogLevel::kWarning, "log_incomplete",
+            "the archive {} may have later writes than {}; add --archive-of",
+            redact_url_credentials(bounds->archive_location), stored.directory);
+}
+
 }  // namespace
 
 std::string describe_later_archived_writes(FileSystem& file_system, const StoredState& stored,
                                            const ArchiveOptions& target_archive, LogId log_id,
                                            Position last_position) {
+  warn_of_unlisted_store(file_system, stored, target_archive);
   const ArchiveOptions named_archive{.directory = read_archive_directory(file_system, stored)};
   std::vector<ArchiveOptions> archives;
   if (named_archive.is_enabled()) archives.push_back(named_archive);

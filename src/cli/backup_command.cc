@@ -42,11 +42,18 @@ class ConfiguredReplicas final : public PeerRpcClient {
   RpcClient& client_;
 };
 
-Result<std::vector<ReplicaProgress>> fetch_progress(const Config& config, AdminClient& client) {
+// A replica that has other voters than `config` counts as unreachable, and sets `has_other_voters`.
+Result<std::vector<ReplicaProgress>> fetch_progress(const Config& config, AdminClient& client,
+                                                    bool& has_other_voters) {
+  const std::vector<std::string> voter_names = list_replica_names(config);
   std::vector<ReplicaProgress> replicas;
   for (const nlohmann::json& status : fetch_node_statuses(client, config.replicas)) {
     ReplicaProgress& replica = replicas.emplace_back();
     if (!status.contains("applied_index")) continue;
+    if (status.value("voters", voter_names) != voter_names) {
+      has_other_voters = true;
+      continue;
+    }
     CIDREL_ASSIGN_OR_RETURN(replica.status, parse_replica_status(status));
     replica.applied_index.value = status.value("applied_index", uint64_t{0});
     replica.is_ready = is_node_ready(status);
@@ -70,12 +77,12 @@ std::vector<ReplicaIndex> choose_sources(const std::vector<ReplicaProgress>& rep
   return sources;
 }
 
-// Sets the sources, the least position and the log of `request`.
-Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
-                                    BackupRequest& request) {
+// Sets the sources, the least position and the log of `request`. `config` follows the voters.
+Status wait_for_acknowledged_writes(Config& config, AdminClient& client, BackupRequest& request) {
   const MonotonicTime deadline = read_monotonic_time() + kBarrierTimeout;
   for (ReadBarrier barrier;; std::this_thread::sleep_for(kBarrierPollInterval)) {
-    CIDREL_ASSIGN_OR_RETURN(const auto replicas, fetch_progress(config, client));
+    bool has_other_voters = false;
+    CIDREL_ASSIGN_OR_RETURN(const auto replicas, fetch_progress(config, client, has_other_voters));
     const Result<Position> position = barrier.find_position(replicas);
     if (position) {
       request.min_position = *position;
@@ -90,6 +97,9 @@ Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
       return make_error(
           "a backup could lack acknowledged writes: after {} s, {}; see `cidrel status`",
           kBarrierTimeout / 1s, position.get_error().message);
+    }
+    if (has_other_voters) {
+      CIDREL_ASSIGN_OR_RETURN(config, load_voter_config(config.path));
     }
   }
 }
@@ -109,7 +119,7 @@ Status wait_for_position(AdminClient& client, const NodeConfig& source, Position
 }
 
 // Returns the replicas that `request.sources` refers to.
-Result<Config> select_sources(const BackupArguments& arguments, const Config& voter_config,
+Result<Config> select_sources(const BackupArguments& arguments, Config voter_config,
                               AdminClient& client, BackupRequest& request) {
   if (arguments.source_name.empty()) {
     CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(voter_config, client, request));

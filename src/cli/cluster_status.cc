@@ -79,8 +79,8 @@ class ClusterSurvey {
                                active_proxies_.contains(node.config.address));
     }
     std::vector<SurveyedNode> nodes = listed_nodes_;
-    for (SurveyedNode& member : unlisted_members_) {
-      check_activity(member, active_replicas_.contains(member.config.name));
+    for (auto& [name, member] : unlisted_members_) {
+      check_activity(member, active_replicas_.contains(name));
       nodes.push_back(member);
     }
     for (auto& entry : unlisted_proxies_) {
@@ -118,28 +118,33 @@ class ClusterSurvey {
     Result<json> result = client_.call(node.config, "status", json::object(), timeout_);
     node.refusal = classify_refusal(result);
     node.status = convert_to_status(client_, node.config, std::move(result));
-    take_active_peers(node.status);
-    const std::vector<NodeConfig> configs = take_uncalled_nodes(node.status);
-    auto results =
-        client_.call_all(configs, "status", json::object(), deadline_ - read_monotonic_time());
+    fetch_named_nodes(node.status);
+  }
+
+  // Calls the members and proxies that `status` is the first to name. Only voters know the proxies,
+  // and the file may list none.
+  void fetch_named_nodes(json& status) {
+    take_active_peers(status);
+    std::vector<std::jthread> threads;
+    for (const NodeConfig& config : take_uncalled_nodes(status))
+      threads.emplace_back([this, config] { fetch_unlisted_node(config); });
+  }
+
+  void fetch_unlisted_node(const NodeConfig& config) {
+    const Duration timeout = std::max(deadline_ - read_monotonic_time(), kUnlistedProxyTimeout);
+    Result<json> result = client_.call(config, "status", json::object(), timeout);
+    const Refusal refusal = classify_refusal(result);
+    SurveyedNode unlisted{
+        config, convert_to_status(client_, config, std::move(result), config.is_replica()),
+        refusal};
+    unlisted.config.name = unlisted.status.value("name", "");
+    unlisted.status["unlisted_address"] = config.address;
+    fetch_named_nodes(unlisted.status);
     const std::lock_guard lock(mutex_);
-    for (size_t index = 0; index < configs.size(); ++index) {
-      const NodeConfig& config = configs[index];
-      const Refusal refusal = classify_refusal(results[index]);
-      SurveyedNode unlisted{
-          config,
-          convert_to_status(client_, config, std::move(results[index]), config.is_replica()),
-          refusal};
-      unlisted.config.name = unlisted.status.value("name", "");
-      unlisted.status["unlisted_address"] = config.address;
-      for (const char* field : {"active_replicas", "active_proxies", "known_members",
-                                "known_proxies", "exited_proxies"})
-        unlisted.status.erase(field);
-      if (config.is_replica()) {
-        unlisted_members_.push_back(std::move(unlisted));
-      } else {
-        unlisted_proxies_.emplace(config.address, std::move(unlisted));
-      }
+    if (config.is_replica()) {
+      unlisted_members_.emplace(config.name, std::move(unlisted));
+    } else {
+      unlisted_proxies_.emplace(config.address, std::move(unlisted));
     }
   }
 
@@ -181,7 +186,7 @@ class ClusterSurvey {
   std::set<std::string> called_addresses_;
   std::set<std::string> called_names_;
   std::set<std::string> active_replicas_;
-  std::vector<SurveyedNode> unlisted_members_;
+  std::map<std::string, SurveyedNode> unlisted_members_;        // By name.
   std::map<std::string, std::string> active_proxies_;           // Instance IDs by address.
   std::map<std::string, SurveyedNode> unlisted_proxies_;        // By address.
   std::map<std::string, std::set<std::string>> known_proxies_;  // Instance IDs by address.

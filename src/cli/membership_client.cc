@@ -196,11 +196,25 @@ std::vector<Member> MembershipClient::collect_tokens(Membership& next) const {
   return voters;
 }
 
-Status MembershipClient::commit_change(Membership next) {
-  // Nodes whose files lack a member use the address in the log.
-  for (std::vector<Member>* members : {&next.voters, &next.learners}) {
-    for (Member& member : *members) member.address = find_member_config(config_, member).address;
+// Nodes whose files lack a member use the address in the log.
+void MembershipClient::update_addresses(Membership& membership) const {
+  const auto answers_at = [&](const NodeConfig& node) {
+    return is_node_reachable(fetch_node_statuses(*client_, {node}, kStatusTimeout).front());
+  };
+  for (std::vector<Member>* members : {&membership.voters, &membership.learners}) {
+    for (Member& member : *members) {
+      const NodeConfig listed = find_member_config(config_, member);
+      // The file may be older than the log.
+      if (listed.address != member.address &&
+          (answers_at(listed) || !answers_at(find_member_config({}, member)))) {
+        member.address = listed.address;
+      }
+    }
   }
+}
+
+Status MembershipClient::commit_change(Membership next) {
+  update_addresses(next);
   const std::vector<Member> voters = collect_tokens(next);
   if (2 * voters.size() < next.voters.size()) {
     return make_error("nothing was changed: {} of {} voters answer, which could not serve",
@@ -215,9 +229,18 @@ Status MembershipClient::commit_change(Membership next) {
 }
 
 Status MembershipClient::add_learner(const NodeConfig& replica) {
-  if (membership_.find_member(replica.name)) return {};
+  const Member* known = membership_.find_member(replica.name);
+  if (known && (known->address == replica.address || membership_.get_generation() == 0)) return {};
+  Membership current = membership_;
+  update_addresses(current);
+  if (known && current.find_member(replica.name)->address != replica.address) {
+    return make_error("{} is a member, and answers at {} but not at {}", replica.name,
+                      known->address, replica.address);
+  }
+  // A change to the same versions only records the addresses.
   CIDREL_ASSIGN_OR_RETURN(Membership next,
-                          plan_learner_addition(membership_, make_member(replica)));
+                          known ? plan_version_change(current, current.versions)
+                                : plan_learner_addition(current, make_member(replica)));
   return commit_change(std::move(next));
 }
 

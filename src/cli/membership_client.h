@@ -31,7 +31,7 @@ class MembershipClient {
   Status prepare_voters(const Membership& next, bool allows_absent_voters) const;
   // Commits the seal that begins `next`, and waits until its reachable voters serve.
   Status commit_change(Membership next);
-  // Does nothing for a member.
+  // For a member, it only records a changed address.
   Status add_learner(const NodeConfig& replica);
 
  private:
@@ -40,6 +40,8 @@ class MembershipClient {
   // It also waits while one of `members` lacks entries that one of `removed_names` may have.
   Status wait_until_ready(const std::vector<Member>& members, size_t max_absent_count,
                           const std::vector<std::string>& removed_names = {}) const;
+  // Takes the file's addresses, unless a member answers only at its present one.
+  void update_addresses(Membership& membership) const;
   // Returns the voters of `next` that have answered.
   std::vector<Member> collect_tokens(Membership& next) const;
   Status propose_until_committed(const Membership& next);

@@ -104,3 +104,38 @@ def test_voter_that_cannot_store_the_membership_is_not_normal(start_cluster):
         is_normal = cluster.get_metric(follower, "replica_is_normal")
         path.rmdir()
     assert is_normal == 0 and command.returncode == 0
+
+
+def test_repeated_add_corrects_the_address(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    cluster.stop_node("replica-3")
+    change_address(cluster, "replica-3", 950)
+    cluster.run_with_config("member", "add", "replica-3")
+    cluster.start_node("replica-3")
+    with omit_tables(cluster, ["replica-3"]):
+        cluster.run_with_config("reload", *list_names(0, 1, 2))
+        cluster.wait_until_ready("replica-3")
+
+
+def test_new_member_takes_the_address_that_another_has_left(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    cluster.stop_node("replica-3")
+    freed_address = change_address(cluster, "replica-3", 950)
+    with cluster.config_path.open("a") as file:
+        file.write(f'\n[[replicas]]\nname = "new"\nzone = "d"\naddress = "{freed_address}"\n'
+                   'data_dir = "data/new"\n')
+    assert "learners: replica-3,new" in cluster.run_with_config("member", "add", "new").stdout
+
+
+def test_outdated_file_does_not_redirect_a_member(start_cluster):
+    cluster = start_with_learners(start_cluster, 2)
+    change_address(cluster, "replica-3", 950)
+    remove_members(cluster, ["replica-4"])
+    drop_tables(cluster, list_names(3, 4))
+    assert cluster.get_status()["replica-3"]["reachable"]
+
+
+def test_file_with_only_learners_finds_the_proxies(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    with omit_tables(cluster, [*list_names(0, 1, 2), "proxy-1"]):
+        assert "proxy-1" in cluster.get_status()

@@ -10,7 +10,7 @@ import redis
 
 from harness import run_cidrel, wait_until
 from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas
-from test_membership import set_voters
+from test_membership import set_voters, start_with_learners
 from test_restore_sources import FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, send_credits
 from test_restore_unconfirmed import DEBIT, get_refusal
 
@@ -135,3 +135,16 @@ def test_backups_succeed_during_handovers(start_cluster, tmp_path):
         finally:
             is_finished.set()
         handovers.result()
+
+
+def test_backup_follows_a_change_of_voters(start_cluster, tmp_path):
+    cluster = start_with_learners(start_cluster, 3)
+    send_credits(cluster, 1, 10)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        changes = executor.submit(lambda: [set_voters(cluster, *voters)
+                                           for voters in [(3, 4, 5), (0, 1, 2)] * 8])
+        while not changes.done():
+            output = cluster.run_with_config("backup", "--to", tmp_path / "backup").stdout
+            assert "through position 10" in output
+            shutil.rmtree(tmp_path / "backup")
+        changes.result()

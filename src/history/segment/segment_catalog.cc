@@ -34,6 +34,10 @@ Result<HistoryBounds> read_bounds(FileSystem& file_system, const std::string& pa
 
 }  // namespace
 
+Result<HistoryBounds> read_history_bounds(FileSystem& file_system, const std::string& directory) {
+  return read_bounds(file_system, join_path(directory, kBoundsName));
+}
+
 void SegmentCatalog::set_log_prefix(LogPrefix prefix) {
   const std::scoped_lock lock(mutex_);
   log_prefix_ = std::move(prefix);

@@ -32,6 +32,9 @@ struct HistoryBounds {
                 archived_log_id)
 };
 
+// Blocks. Reads the bounds of the history directory `directory`, without changing it.
+Result<HistoryBounds> read_history_bounds(FileSystem& file_system, const std::string& directory);
+
 struct CatalogSummary {
   Position first_position;
   Position archived_position;
