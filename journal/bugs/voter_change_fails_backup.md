@@ -6,4 +6,4 @@
   generation.
 - **Fix:** A status counts only if it names the same voters, and otherwise the command reads them again.
 - **Cost:** None.
-- **Test:** `test_backup_follows_a_change_of_voters`.
+- **Test:** `test_backup_follows_a_change_of_voters`. It fails with release 0.4.0.

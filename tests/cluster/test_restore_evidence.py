@@ -3,12 +3,15 @@
 import concurrent.futures
 import os
 import shutil
+import signal
+import subprocess
 import threading
+import time
 
 import pytest
 import redis
 
-from harness import run_cidrel, wait_until
+from harness import BINARY, run_cidrel, wait_until
 from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas
 from test_membership import set_voters, start_with_learners
 from test_restore_sources import FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, send_credits
@@ -138,13 +141,17 @@ def test_backups_succeed_during_handovers(start_cluster, tmp_path):
 
 
 def test_backup_follows_a_change_of_voters(start_cluster, tmp_path):
-    cluster = start_with_learners(start_cluster, 3)
+    cluster = start_with_learners(start_cluster, 4)
     send_credits(cluster, 1, 10)
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        changes = executor.submit(lambda: [set_voters(cluster, *voters)
-                                           for voters in [(3, 4, 5), (0, 1, 2)] * 8])
-        while not changes.done():
-            output = cluster.run_with_config("backup", "--to", tmp_path / "backup").stdout
-            assert "through position 10" in output
-            shutil.rmtree(tmp_path / "backup")
-        changes.result()
+    # The backup waits 1.2 s for this learner, with the voters' lists of members.
+    cluster.signal_node("replica-6", signal.SIGSTOP)
+    arguments = [BINARY, "backup", "--to", tmp_path / "backup", "--config", cluster.config_path]
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as backup:
+        time.sleep(0.6)
+        backup.send_signal(signal.SIGSTOP)
+        try:
+            cluster.kill_nodes("replica-6")
+            set_voters(cluster, 3, 4, 5)
+        finally:
+            backup.send_signal(signal.SIGCONT)
+        assert "through position 10" in backup.stdout.read()
