@@ -42,7 +42,8 @@ node without the declaration is ignored, with a reason in `status`.
 
 The first design always took the first of the list. That is wrong for a program B that adds a command to A: it would log
 the new command as A, and a third program that is compatible with A but changes that command would execute it. So the
-logged program must have the same 8 command bits.
+logged program must have the same 8 command bits. Those of the cluster's execution version count, so the logged program
+[changes at `upgrade finalize`](bugs/new_command_is_logged_as_old_program.md).
 
 ## Exemptions
 

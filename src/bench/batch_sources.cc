@@ -86,11 +86,11 @@ class BatchSources final : public RequestChannel {
         list_cluster_settings({.replica_names = list_replica_names(config),
                                .state_machine = &state_machine,
                                .compatible_programs = config.storage.compatible_programs});
-    codec_.set_program(
-        ProgramIdentity(state_machine, config.storage.compatible_programs).get_logged_program());
     RpcClient client(key_ring);
     const std::optional<Membership> membership = discover_membership(client, config, 5s);
     if (!membership) return make_error("no replica of {} answers", config.path);
+    codec_.set_program(ProgramIdentity(state_machine, config.storage.compatible_programs)
+                           .get_logged_program(membership->versions));
     while (sources_.size() < source_count) {
       CIDREL_RETURN_IF_ERROR(sources_.emplace_back(std::make_unique<Source>(*this))
                                  ->open(config, key_ring, settings, *membership));

@@ -36,7 +36,18 @@ ClusterSettings list_cluster_settings(const ClusterDefinition& definition) {
            .min_execution_version = version});
     }
     const ProgramIdentity identity(*state_machine, definition.compatible_programs);
-    settings.push_back({.name = "program", .value = format_program(identity.get_logged_program())});
+    settings.push_back({.name = "program",
+                        .value = format_program(identity.get_logged_program()),
+                        .max_cluster_version = kVersionedProgramClusterVersion - 1});
+    // Each has its own name, so that a node learns of a new version from one that has it already.
+    for (uint32_t version = 1; version <= max_version; ++version) {
+      settings.push_back({.name = fmt::format("program_{}", version),
+                          .value = format_program(identity.get_logged_program(
+                              {kVersionedProgramClusterVersion, version})),
+                          .min_execution_version = version,
+                          .max_execution_version = version,
+                          .min_cluster_version = kVersionedProgramClusterVersion});
+    }
   }
   if (const std::optional<Bytes>& key = definition.request_id_key) {
     settings.push_back({.name = "request_id_key_fingerprint",
@@ -58,7 +69,11 @@ ClusterSettings select_settings(ClusterSettings settings, const Membership& memb
       setting.value = fmt::to_string(fmt::join(list_member_names(membership.voters), ","));
   }
   std::erase_if(settings, [&](const ClusterSetting& setting) {
-    return setting.min_execution_version > membership.versions.execution ||
+    const Versions& versions = membership.versions;
+    return versions.execution < setting.min_execution_version ||
+           versions.execution > setting.max_execution_version ||
+           versions.cluster < setting.min_cluster_version ||
+           versions.cluster > setting.max_cluster_version ||
            (setting.name == "replicas" && membership.get_generation() > 0);
   });
   return settings;
@@ -82,11 +97,11 @@ std::string describe_mismatch(std::string_view subject, const ClusterSettings& s
   for (const ClusterSetting& reference : reference_settings) {
     const auto setting = std::ranges::find(settings, reference.name, &ClusterSetting::name);
     if (setting == settings.end() || setting->value == reference.value) continue;
-    std::string label = reference.name;
+    std::string label = reference.name.starts_with("program_") ? "program" : reference.name;
     std::ranges::replace(label, '_', ' ');
     differences.push_back(fmt::format("{} has {} {}, but {} has {}", subject, label, setting->value,
                                       reference_subject, reference.value));
-    if (reference.name == "program" && differences.size() == 1)
+    if (label == "program" && differences.size() == 1)
       differences.back() += fmt::format(
           " (run one program, or list both in {}, the older one first)", kCompatibleProgramsKey);
   }

@@ -18,6 +18,10 @@ struct ClusterSetting {
   bool is_replica_only = false;  // A proxy does not have it.
   bool is_permanent = false;     // It cannot change after the founding, not even on all nodes.
   uint32_t min_execution_version = 1;  // It counts only from this version on.
+  // It counts only if the cluster's versions are within these bounds too.
+  uint32_t max_execution_version = UINT32_MAX;
+  uint32_t min_cluster_version = 0;
+  uint32_t max_cluster_version = UINT32_MAX;
   CIDREL_FIELDS(name, value)
 };
 using ClusterSettings = std::vector<ClusterSetting>;

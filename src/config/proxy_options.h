@@ -18,7 +18,6 @@ struct ProxyOptions {
   uint64_t stream_id_increment = 1;
   // Not in the file. Tests set 0, so that each command is a batch of its own.
   Duration max_batch_spacing = 5ms;
-  uint64_t logged_program = 0;  // Not in the file: ProgramIdentity::get_logged_program().
 
   // TLS encrypts the clients' traffic, and the client CA admits only holders of its certificates.
   // Both are off because they need the operator's files, and TLS adds 20 to 90 us to the median.

@@ -58,7 +58,6 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
       tail_handler_(std::move(tail_handler)),
       stream_id_increment_(options.stream_id_increment),
       last_stream_id_(first_stream_id),
-      attributes_{.program = options.logged_program},
       // The largest attributes, so that every admitted command fits a batch of any version.
       empty_batch_({.program = kBuiltinProgram + 1, .has_exact_since = true}),
       builder_(attributes_) {}

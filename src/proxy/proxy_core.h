@@ -86,7 +86,7 @@ class ProxyCore {
   // every command is allowed.
   // LOG.READ prefers a learner in `zone`, unless that has a voter.
   void set_membership(ClockReading now, const Membership& membership, std::string_view zone);
-  // Replaces ProxyOptions::logged_program, for later batches.
+  // For later batches. See ProgramIdentity::get_logged_program().
   void set_logged_program(uint64_t program);
   void handle_message(ClockReading now, PeerId source, ByteView message);
   // Returns the time of the next call; one at or before `now` means that more work is ready.

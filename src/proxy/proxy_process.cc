@@ -39,13 +39,6 @@ ProxyOptions fit_buffers_to_memory(ProxyOptions options) {
   return options;
 }
 
-ProxyOptions make_core_options(const Config& config, const StateMachine& state_machine) {
-  ProxyOptions options = fit_buffers_to_memory(config.proxy);
-  options.logged_program =
-      ProgramIdentity(state_machine, config.storage.compatible_programs).get_logged_program();
-  return options;
-}
-
 class ProxyService : public NodeService {
  public:
   ProxyService(NodeRuntime& runtime, const SocketAddress& address,
@@ -53,7 +46,8 @@ class ProxyService : public NodeService {
       : runtime_(runtime),
         address_(address),
         supported_versions_(get_supported_versions(state_machine)),
-        core_(create_identity(runtime), make_core_options(runtime.get_config(), state_machine),
+        program_identity_(state_machine, runtime.get_config().storage.compatible_programs),
+        core_(create_identity(runtime), fit_buffers_to_memory(runtime.get_config().proxy),
               runtime.get_config().protocol, state_machine, runtime.get_message_sender(),
               runtime.get_peer_rpc_client(), runtime.get_task_runner_factory(),
               runtime.read_clock()),
@@ -61,6 +55,8 @@ class ProxyService : public NodeService {
                 fit_buffers_to_memory(runtime.get_config().proxy).max_client_buffer_bytes / 2) {
     core_.set_membership(runtime.read_clock(), runtime.get_membership(),
                          runtime.get_node_config().zone);
+    core_.set_logged_program(
+        program_identity_.get_logged_program(runtime.get_membership().versions));
     runtime.register_admin_method("trace", std::bind_front(&ProxyService::restart_tracing, this));
   }
 
@@ -79,6 +75,7 @@ class ProxyService : public NodeService {
       return runtime_.stop(std::move(status));
     runtime_.set_membership(membership);
     core_.set_membership(runtime_.read_clock(), membership, runtime_.get_node_config().zone);
+    core_.set_logged_program(program_identity_.get_logged_program(membership.versions));
   }
 
   MonotonicTime poll(ClockReading now) override {
@@ -149,6 +146,7 @@ class ProxyService : public NodeService {
   NodeRuntime& runtime_;
   const SocketAddress address_;
   const Versions supported_versions_;
+  const ProgramIdentity program_identity_;
   ProxyCore core_;
   ClientServer server_;
   MonotonicTime drain_end_time_ = kNever;

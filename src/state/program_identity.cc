@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <span>
 
 #include "base/hash.h"
 #include "protocol/types/batch_group.h"
@@ -12,14 +13,19 @@ namespace {
 
 constexpr std::string_view kBuiltinName = "builtin";
 constexpr size_t kFingerprintDigits = kProgramFingerprintBits / 4;
-constexpr int kCodeBits =
-    32;  // The higher bits of a fingerprint depend on the commands of version 1.
+// The higher bits of a fingerprint depend on all commands. With the library of release 0.4.0, they
+// depend on those of execution version 1.
+constexpr int kCodeBits = 32;
+
+uint64_t compute_command_bits(const StateMachine& state_machine, uint32_t execution_version) {
+  return compute_command_fingerprint(state_machine, execution_version) >>
+         (64 - (kProgramFingerprintBits - kCodeBits));
+}
 
 ProgramFingerprint compute_program_fingerprint(const StateMachine& state_machine) {
   const std::optional<uint64_t> code_checksum = state_machine.compute_code_checksum();
   if (!code_checksum) return kBuiltinProgram;
-  const uint64_t command_bits =
-      compute_command_fingerprint(state_machine, 1) >> (64 - (kProgramFingerprintBits - kCodeBits));
+  const uint64_t command_bits = compute_command_bits(state_machine, UINT32_MAX);
   const auto code_bits = static_cast<uint32_t>(compute_checksum(encode_values(*code_checksum)));
   return command_bits << kCodeBits | std::max(code_bits, 1U);
 }
@@ -73,16 +79,42 @@ Result<std::vector<ProgramFingerprint>> parse_programs(std::string_view text) {
 
 ProgramIdentity::ProgramIdentity(const StateMachine& state_machine,
                                  std::string_view compatible_programs)
-    : own_program_(compute_program_fingerprint(state_machine)), logged_program_(own_program_) {
+    : own_program_(compute_program_fingerprint(state_machine)) {
   Result<std::vector<ProgramFingerprint>> programs = parse_programs(compatible_programs);
   CIDREL_ASSERT(programs.is_ok(), "compatible_programs is {:?}", compatible_programs);
   if (std::ranges::count(*programs, own_program_) == 0) return;
   accepted_programs_ = *std::move(programs);
-  // The declaration says nothing about a command that the other program lacks.
-  logged_program_ = *std::ranges::find_if(accepted_programs_, [&](ProgramFingerprint program) {
-    return (program == kBuiltinProgram) == (own_program_ == kBuiltinProgram) &&
-           program >> kCodeBits == own_program_ >> kCodeBits;
-  });
+  const CommandTable commands(state_machine);
+  for (uint32_t version = 1; version <= commands.get_max_execution_version(); ++version)
+    command_bits_.push_back(compute_command_bits(state_machine, version));
+  for (const CommandSpec& spec : commands.get_commands()) {
+    if (state_machine.is_extension_write(spec))
+      first_extension_version_ = std::min(first_extension_version_, spec.min_execution_version);
+  }
+}
+
+// The declaration says nothing about a command that the other program lacks.
+ProgramFingerprint ProgramIdentity::get_logged_program(const Versions& versions) const {
+  if (own_program_ == kBuiltinProgram || accepted_programs_.empty()) return own_program_;
+  const auto find_program = [&](std::span<const uint64_t> command_bits) {
+    return std::ranges::find_if(accepted_programs_, [&](ProgramFingerprint program) {
+      return program != kBuiltinProgram &&
+             std::ranges::count(command_bits, program >> kCodeBits) > 0;
+    });
+  };
+  // The own program is listed, and has the last of `command_bits_`.
+  if (versions.cluster < kVersionedProgramClusterVersion) return *find_program(command_bits_);
+  const auto sufficient_bits =
+      std::span(command_bits_)
+          .subspan(std::clamp<size_t>(versions.execution, 1, command_bits_.size()) - 1);
+  if (const auto program = find_program(sufficient_bits.first(1));
+      program != accepted_programs_.end()) {
+    return *program;
+  }
+  // An extension replaces the built-in ledger, and none of its own writes is enabled yet.
+  if (accepts_program(kBuiltinProgram) && versions.execution < first_extension_version_)
+    return kBuiltinProgram;
+  return *find_program(sufficient_bits);
 }
 
 bool ProgramIdentity::accepts_program(ProgramFingerprint program) const {
@@ -112,7 +144,7 @@ Error ProgramIdentity::make_foreign_program_error(std::string_view subject,
   return make_error(
       "{0} was logged by program {1}, but this is program {2}, which could give it another reply "
       "or effect; start the program that wrote the log, or, if this one executes every command of "
-      "{1} identically, set {3} = \"{4}\"",
+      "{1} identically, set {3} = \"{4}\" (for `export`, pass --compatible-programs)",
       subject, format_program(program), format_program(own_program_), kCompatibleProgramsKey,
       fmt::join(names, " "));
 }

@@ -4,12 +4,16 @@
 #include <vector>
 
 #include "base/result.h"
+#include "protocol/types/membership.h"
 #include "state/batch.h"
 #include "state/state_machine.h"
 
 namespace cidrel {
 
 inline constexpr std::string_view kCompatibleProgramsKey = "state_machine.compatible_programs";
+
+// Nodes of release 0.4.0 must agree on the logged program, and keep theirs at every version.
+inline constexpr uint32_t kVersionedProgramClusterVersion = 3;
 
 // Covers what decides how a logged command and its reply are decoded.
 // Declarations of a later version than `execution_version` do not count.
@@ -30,8 +34,10 @@ class ProgramIdentity {
                            std::string_view compatible_programs = {});
 
   ProgramFingerprint get_own_program() const { return own_program_; }
-  // What this process logs and announces: the first compatible program with the same commands.
-  ProgramFingerprint get_logged_program() const { return logged_program_; }
+  // What this process logs and announces under `versions`: the first compatible program that has
+  // every command of that execution version. Before kVersionedProgramClusterVersion, the commands
+  // of execution version 1 suffice.
+  ProgramFingerprint get_logged_program(const Versions& versions = {}) const;
   bool accepts_program(ProgramFingerprint program) const;
   // Returns a program that is not accepted, and has logged `payload` or a batch of that group.
   std::optional<ProgramFingerprint> find_foreign_program(ByteView payload) const;
@@ -40,7 +46,8 @@ class ProgramIdentity {
 
  private:
   ProgramFingerprint own_program_;
-  ProgramFingerprint logged_program_;
+  std::vector<uint64_t> command_bits_;  // Of the declarations through each execution version.
+  uint32_t first_extension_version_ = UINT32_MAX;  // Of StateMachine::is_extension_write().
   std::vector<ProgramFingerprint> accepted_programs_;
 };
 

@@ -114,6 +114,40 @@ def test_rolling_upgrade_needs_the_declaration(create_cluster, original_program,
     assert cluster.connect_client().execute_command(*SET_COMMAND) == [1, b"ok"]
 
 
+def test_finalize_refuses_builds_whose_new_commands_differ(create_cluster, original_program,
+                                                           tmp_path):
+    declaration = '{99, "KV.FIRST", CommandKind::kWrite, "", {key}, 99, {}, false, 3}, {kDelete,'
+    first_program = build_example("key_value", tmp_path,
+                                  lambda text: text.replace("{kDelete,", declaration))
+    second_program = shutil.copy(first_program, tmp_path / "second")
+    second_program.write_bytes(first_program.read_bytes().replace(b"KV.FIRST", b"KV.OTHER"))
+    cluster = create_cluster()
+    cluster.command = (original_program,)
+    cluster.start("--replicas", 1, "--proxies", 1)
+    fingerprints = list(map(get_fingerprint, (original_program, first_program, second_program)))
+    declare_compatible_programs(cluster, *fingerprints)
+
+    def restart_node(name, program):
+        cluster.stop_node(name)
+        cluster.command = (program,)
+        cluster.start_node(name)
+        cluster.wait_until_ready()
+
+    restart_node("replica-0", first_program)
+    restart_node("proxy-0", second_program)
+    result = cluster.run_with_config("upgrade", "finalize", check=False)
+    assert result.returncode == 1 and "command fingerprint 3" in result.stderr
+
+    restart_node("proxy-0", first_program)
+    cluster.run_with_config("upgrade", "finalize")
+    wait_until(lambda: cluster.get_node_status("proxy-0")["execution_version"] == 3)
+    assert cluster.connect_client().execute_command("KV.FIRST", "request", "key")[0] == 1
+    cluster.kill_nodes("replica-0", "proxy-0")
+    remove_execution_hashes(cluster)
+    cluster.config_path.write_text(cluster.config_path.read_text().replace(fingerprints[1], ""))
+    assert f"was logged by program {fingerprints[1]}" in run_replica(second_program, cluster).stderr
+
+
 def test_sweep_example_opens_an_existing_ledger(start_cluster, tmp_path):
     sweep_program = build_example("sweep", tmp_path)
     cluster = start_cluster("--replicas", 1, "--proxies", 1)

@@ -9,19 +9,24 @@ namespace {
 
 class VersionedLedger final : public Ledger {
  public:
-  explicit VersionedLedger(uint64_t version, bool has_extension = false)
-      : version_(version), has_extension_(has_extension) {}
+  explicit VersionedLedger(uint64_t version, bool has_extension = false,
+                           uint32_t extension_version = 1)
+      : version_(version), has_extension_(has_extension), extension_version_(extension_version) {}
 
   std::optional<uint64_t> compute_code_checksum() const override { return version_; }
   std::vector<CommandSpec> list_commands() const override {
     std::vector<CommandSpec> commands = Ledger::list_commands();
-    if (has_extension_) commands.push_back({kFirstExtensionOpcode, "EXTRA", CommandKind::kWrite});
+    if (has_extension_) {
+      commands.push_back({kFirstExtensionOpcode, "EXTRA", CommandKind::kWrite});
+      commands.back().min_execution_version = extension_version_;
+    }
     return commands;
   }
 
  private:
   uint64_t version_;
   bool has_extension_;
+  uint32_t extension_version_;
 };
 
 ProgramFingerprint get_program(const StateMachine& state_machine) {
@@ -51,6 +56,37 @@ TEST(ProgramIdentityTest, LogsAsTheFirstCompatibleProgramWithTheSameCommands) {
   const ProgramIdentity unlisted(VersionedLedger(4), programs);
   EXPECT_EQ(unlisted.get_logged_program(), unlisted.get_own_program());
   EXPECT_FALSE(unlisted.accepts_program(get_program(original)));
+}
+
+TEST(ProgramIdentityTest, LogsAsAProgramThatHasTheEnabledCommands) {
+  const VersionedLedger original(1);
+  const VersionedLedger extended(2, true, 3);
+  const VersionedLedger rebuilt(3, true, 3);
+  const std::string programs =
+      fmt::format("builtin {} {} {}", format_program(get_program(original)),
+                  format_program(get_program(extended)), format_program(get_program(rebuilt)));
+  for (const VersionedLedger* ledger : {&extended, &rebuilt}) {
+    const ProgramIdentity identity(*ledger, programs);
+    EXPECT_EQ(identity.get_logged_program({2, 2}), get_program(original));
+    EXPECT_EQ(identity.get_logged_program({3, 2}), get_program(original));
+    EXPECT_EQ(identity.get_logged_program({3, 3}), get_program(extended));
+  }
+}
+
+TEST(ProgramIdentityTest, LogsAsAProgramOfRelease040UntilTheClusterVersionRises) {
+  const VersionedLedger ledger(1);
+  const ProgramFingerprint earlier = compute_command_fingerprint(ledger, 1) >> 56 << 32 | 7;
+  const ProgramIdentity identity(
+      ledger, fmt::format("{} {}", format_program(earlier), format_program(get_program(ledger))));
+  EXPECT_EQ(identity.get_logged_program({2, 2}), earlier);
+  EXPECT_EQ(identity.get_logged_program({3, 2}), get_program(ledger));
+}
+
+TEST(ProgramIdentityTest, ExtensionLogsAsTheLedgerUntilItsCommandIsEnabled) {
+  const VersionedLedger extended(1, true, 3);
+  const ProgramIdentity identity(extended, "builtin " + format_program(get_program(extended)));
+  EXPECT_EQ(identity.get_logged_program({3, 2}), kBuiltinProgram);
+  EXPECT_EQ(identity.get_logged_program({3, 3}), get_program(extended));
 }
 
 TEST(ProgramIdentityTest, MalformedFingerprintIsRefused) {
