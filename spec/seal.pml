@@ -208,10 +208,86 @@ end:
   od
 }
 
+/* A voter of both generations that has issued no tokens, and takes those of the seal over. Its disk
+   is in the old generation while `is_old` holds. */
+bool is_seal_committed, is_rolled_back, is_old = true, is_snapshot_old = true;
+
+#ifdef BUG_RECOVERY_ENDS_WITH_SEAL
+#define MAY_RECOVER true
+#else
+#define MAY_RECOVER !is_seal_committed
+#endif
+
+#ifdef BUG_BOOT_ID_TAKEN_WITH_SEAL
+#define MAY_TAKE_BOOT_ID (disk.state == CONFIRMED)
+#else
+#define MAY_TAKE_BOOT_ID (disk.state == CONFIRMED && !disk.holds_seal)
+#endif
+
+proctype AbsentVoter() {
+  d_step {
+    disk.state = CONFIRMED;
+    disk.has_disk_id = false;
+    disk.has_boot_id = false;
+    copy_disk(snapshot, disk)
+  }
+end:
+  do
+  :: d_step { is_seal_committed = true }
+  :: d_step { is_old -> disk.holds_seal = true }
+  /* After the commit, every leader of the old generation that has a majority holds the seal. */
+  :: d_step {
+    is_old && (disk.state == UNCONFIRMED || (disk.state == INCOMPLETE && MAY_RECOVER)) ->
+    disk.state = CONFIRMED;
+    disk.holds_seal = disk.holds_seal || is_seal_committed
+  }
+  :: d_step {
+    is_old && is_seal_committed && disk.state != INCOMPLETE ->
+    disk.has_disk_id = true;
+    disk.has_boot_id = disk.has_boot_id || MAY_TAKE_BOOT_ID
+  }
+  :: d_step {
+    is_old && is_seal_committed ->
+    is_old = false;
+    disk.holds_votes = false;
+    disk.state = (!disk.has_disk_id -> INCOMPLETE : (disk.has_boot_id -> CONFIRMED : UNCONFIRMED));
+    /* An unconfirmed log counts in a view change, which tolerates only rollbacks. */
+    assert(disk.state == INCOMPLETE || !has_voted || is_rolled_back);
+#ifdef PROBE_ENTERS_CONFIRMED
+    assert(disk.state != CONFIRMED)
+#endif
+  }
+  :: d_step {
+    !is_old && disk.state != CONFIRMED -> disk.state = CONFIRMED; disk.holds_votes = has_voted
+  }
+  :: d_step {
+    !is_old && disk.state == CONFIRMED ->
+    assert(disk.holds_votes == has_voted);
+    has_voted = true;
+    disk.holds_votes = true;
+    snapshot.holds_votes = false
+  }
+  :: d_step { copy_disk(snapshot, disk); is_snapshot_old = is_old }
+  :: d_step { reboot() }
+  :: d_step { copy_disk(disk, snapshot); is_old = is_snapshot_old; is_rolled_back = true; reboot() }
+  :: d_step {
+    is_old = true;
+    is_rolled_back = false;
+    disk.state = INCOMPLETE;
+    disk.holds_seal = false;
+    disk.holds_votes = false;
+    disk.has_disk_id = false;
+    disk.has_boot_id = false
+  }
+  od
+}
+
 init {
   atomic {
-#ifdef ENTRY
+#if defined(ENTRY)
     run NewVoter()
+#elif defined(ABSENCE)
+    run AbsentVoter()
 #else
     run OldVoter(0);
     run OldVoter(1);

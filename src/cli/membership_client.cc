@@ -1,5 +1,7 @@
 #include "cli/membership_client.h"
 
+#include <algorithm>
+#include <iterator>
 #include <sstream>
 #include <thread>
 
@@ -8,6 +10,7 @@
 #include "node/fault_injector.h"
 #include "node/membership_discovery.h"
 #include "protocol/membership/membership_change.h"
+#include "protocol/membership/membership_relation.h"
 #include "replica/replica_status_json.h"
 
 namespace cidrel {
@@ -24,19 +27,21 @@ Config replace_replicas(Config config, const std::vector<Member>& members) {
 
 // The file may list only members that are behind, so the members that they name are asked too.
 std::optional<Membership> fetch_membership(AdminClient& client, const Config& config) {
-  std::optional<Membership> membership =
-      discover_membership(client.get_rpc_client(), config, kStatusTimeout);
-  while (membership) {
-    std::vector<Member> unlisted = membership->list_members();
-    std::erase_if(unlisted, [&](const Member& member) {
-      return config.find_replica_index(member.name).is_ok();
-    });
-    std::optional<Membership> other = discover_membership(
-        client.get_rpc_client(), replace_replicas(config, unlisted), kStatusTimeout);
-    if (!other || !other->supersedes(*membership)) break;
-    membership = std::move(other);
+  std::vector<MembershipReport> reports;
+  Config tables = config;
+  for (size_t asked_count = 0; asked_count < tables.replicas.size();) {
+    const auto is_unasked = [&](const std::string& name) {
+      return *tables.find_replica_index(name) >= asked_count;
+    };
+    std::ranges::move(
+        fetch_membership_reports(client.get_rpc_client(), tables, kStatusTimeout, is_unasked),
+        std::back_inserter(reports));
+    if (reports.empty()) break;
+    asked_count = tables.replicas.size();
+    tables = add_member_tables(std::move(tables), choose_current_report(reports)->membership);
   }
-  return membership;
+  if (reports.empty()) return std::nullopt;
+  return choose_current_report(reports)->membership;
 }
 
 // Fails if one of `voters`, or a proxy, cannot reach more than `max_absent_count` of `voters`.

@@ -51,6 +51,12 @@ void AgreementGate::update_fingerprints() {
   replica_fingerprint_ = compute_fingerprint(settings_, get_membership(), parameters_.is_replica);
 }
 
+MembershipReport AgreementGate::make_report() const {
+  MembershipReport report{get_membership(), parameters_.describe_log()};
+  report.log.name = parameters_.name;
+  return report;
+}
+
 void AgreementGate::set_membership(const Membership& membership) {
   parameters_.membership = membership;
   const uint64_t previous_fingerprint = proxy_fingerprint_;
@@ -118,7 +124,7 @@ std::optional<ByteView> AgreementGate::admit_message(MonotonicTime now, PeerId s
     }
     CIDREL_PROBE("agreement.message_refused");
   } else if (is_member(source)) {
-    agreement_time_ = now;
+    agreement_time_ = peer.agreement_time = now;
     peer.announcement_interval = {};
     poll(now);
   }
@@ -144,12 +150,14 @@ AgreementGate::Peer& AgreementGate::find_or_add_peer(PeerId source) {
 }
 
 void AgreementGate::send_announcement(PeerId destination, bool needs_answer) {
-  transport_.send(destination, encode_values(Announcement{.needs_answer = needs_answer,
-                                                          .name = parameters_.name,
-                                                          .zone = parameters_.zone,
-                                                          .settings = settings_},
-                                             parameters_.instance_id, /*is_exit=*/false,
-                                             encode_values(get_membership())));
+  transport_.send(
+      destination,
+      encode_values(Announcement{.needs_answer = needs_answer,
+                                 .name = parameters_.name,
+                                 .zone = parameters_.zone,
+                                 .settings = settings_},
+                    parameters_.instance_id, /*is_exit=*/false, encode_values(get_membership()),
+                    parameters_.is_replica ? encode_values(make_report().log) : Bytes()));
 }
 
 void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& peer,
@@ -173,7 +181,9 @@ void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& 
     if (membership && is_proxy(source)) {
       adopt_founding_versions(*membership);
     } else if (membership && membership->supersedes(get_membership())) {
-      parameters_.handle_membership(*membership);
+      ByteView encoded_log;
+      if (!reader.read(encoded_log)) encoded_log = {};
+      parameters_.handle_report(decode_report(*membership, encoded_log));
     }
   }
   if (announcement.needs_answer) send_announcement(source, false);
@@ -189,7 +199,7 @@ void AgreementGate::adopt_founding_versions(const Membership& proxy_membership) 
   }
   Membership membership = get_membership();
   membership.versions = proxy_membership.versions;
-  parameters_.handle_membership(membership);
+  parameters_.handle_report({membership});
 }
 
 bool AgreementGate::compare_settings(MonotonicTime now, PeerId source, Peer& peer,
@@ -284,6 +294,16 @@ std::vector<AgreementGate::SilentNode> AgreementGate::list_silent_nodes(Monotoni
       nodes.push_back({peer->name, peer->address});
   }
   return nodes;
+}
+
+std::vector<Member> AgreementGate::list_silent_members(MonotonicTime since) const {
+  std::vector<Member> members = get_membership().list_members();
+  std::erase_if(members, [&](const Member& member) {
+    const auto entry = peers_.find(member.slot);
+    return member.name == parameters_.name ||
+           (entry != peers_.end() && entry->second.agreement_time > since);
+  });
+  return members;
 }
 
 std::vector<AgreementGate::KnownProxy> AgreementGate::list_proxies(MonotonicTime now,

@@ -8,7 +8,7 @@
 #include "base/message_sender.h"
 #include "base/time.h"
 #include "config/cluster_settings.h"
-#include "protocol/types/membership.h"
+#include "protocol/types/membership_report.h"
 
 namespace cidrel {
 
@@ -39,7 +39,8 @@ class AgreementGate final : public MessageSender {
     std::function<std::string(PeerId)> get_peer_address;
     std::string instance_id;  // Of this process.
     // Gets a member's Membership that supersedes this node's. It may call set_membership().
-    std::function<void(const Membership&)> handle_membership = [](const Membership&) {};
+    std::function<void(const MembershipReport&)> handle_report = [](const MembershipReport&) {};
+    std::function<ReportedLog()> describe_log = [] { return ReportedLog(); };
   };
 
   struct KnownProxy {
@@ -57,6 +58,7 @@ class AgreementGate final : public MessageSender {
   AgreementGate(Parameters parameters, MessageSender& transport);
 
   const Membership& get_membership() const { return parameters_.membership; }
+  MembershipReport make_report() const;
   // Those that count under that Membership.
   const ClusterSettings& get_settings() const { return settings_; }
   // A replica announces it to the members and to its active proxies.
@@ -100,6 +102,9 @@ class AgreementGate final : public MessageSender {
   // kActivityTimeout and kProxyRetention, also after an exit.
   std::vector<SilentNode> list_silent_nodes(MonotonicTime now) const;
 
+  // The other members of which no message has passed after `since`.
+  std::vector<Member> list_silent_members(MonotonicTime since) const;
+
   static bool is_announcement(ByteView bytes);
 
  private:
@@ -109,6 +114,7 @@ class AgreementGate final : public MessageSender {
     std::string address;
     std::string instance_id;
     MonotonicTime last_receive_time;
+    MonotonicTime agreement_time = MonotonicTime::min();
     MonotonicTime next_announcement_time;
     Duration announcement_interval{};
     std::string mismatch;

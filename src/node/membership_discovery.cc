@@ -1,40 +1,76 @@
 #include "node/membership_discovery.h"
 
+#include <algorithm>
+#include <span>
 #include <thread>
 
 #include "config/member_config.h"
 #include "node/admin_client.h"
 #include "node/fault_file.h"
 #include "node/fault_injector.h"
+#include "protocol/membership/membership_relation.h"
 
 namespace cidrel {
 
-std::optional<Membership> discover_membership(RpcClient& client, const Config& config,
-                                              Duration timeout, const ReplicaFilter& filter) {
-  std::vector<std::optional<Membership>> answers(config.replicas.size());
+namespace {
+
+std::optional<MembershipReport> decode_answer(ByteView answer) {
+  ByteReader reader(answer);
+  Membership membership;
+  if (!reader.read(membership) || !membership.validate()) return std::nullopt;
+  return decode_report(std::move(membership), reader.get_remainder());
+}
+
+void drop_guessed_founders(const Config& config, std::vector<MembershipReport>& reports) {
+  const auto is_founding = [](const MembershipReport& report) {
+    return report.membership.get_generation() == 0;
+  };
+  const std::vector<MembershipReport> answers = reports;
+  std::erase_if(reports, [&](const MembershipReport& report) {
+    const auto has_other_founders = [&](const MembershipReport& other) {
+      return is_founding(other) && list_member_names(other.membership.voters) !=
+                                       list_member_names(report.membership.voters);
+    };
+    return is_founding(report) &&
+           (!begins_with_voters(config, report.membership) ||
+            (!report.log.is_serving && std::ranges::any_of(answers, has_other_founders)));
+  });
+}
+
+std::optional<Membership> choose_membership(std::span<const MembershipReport> reports) {
+  const MembershipReport* current = choose_current_report(reports);
+  return current != nullptr ? std::optional(current->membership) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const Config& config,
+                                                       Duration timeout,
+                                                       const ReplicaFilter& filter) {
+  std::vector<std::optional<MembershipReport>> answers(config.replicas.size());
   std::vector<std::jthread> threads;
   threads.reserve(answers.size());
   for (size_t index = 0; index < answers.size(); ++index) {
     if (filter && !filter(config.replicas[index].name)) continue;
     threads.emplace_back([&, index] {
       const Result<Bytes> answer =
-          client.call(config.replicas[index].address, kMembershipMethod, {}, timeout);
-      if (answer) answers[index] = decode_membership(*answer);
+          client.call(config.replicas[index].address, kMembershipMethod, kReportRequest, timeout);
+      if (answer) answers[index] = decode_answer(*answer);
     });
   }
   threads.clear();
-  std::erase(answers, std::nullopt);
 
-  std::optional<Membership> newest;
-  for (const std::optional<Membership>& answer : answers) {
-    if (!newest || answer->supersedes(*newest)) newest = answer;
+  std::vector<MembershipReport> reports;
+  for (std::optional<MembershipReport>& answer : answers) {
+    if (answer) reports.push_back(*std::move(answer));
   }
-  if (!newest || newest->get_generation() > 0) return newest;
-  const std::vector<std::string> founders =
-      list_member_names(make_founding_membership(config, newest->get_voter_count()).voters);
-  const bool is_unanimous = std::ranges::all_of(
-      answers, [&](const auto& answer) { return list_member_names(answer->voters) == founders; });
-  return is_unanimous ? newest : std::nullopt;
+  drop_guessed_founders(config, reports);
+  return reports;
+}
+
+std::optional<Membership> discover_membership(RpcClient& client, const Config& config,
+                                              Duration timeout) {
+  return choose_membership(fetch_membership_reports(client, config, timeout));
 }
 
 Result<Membership> decode_membership_offer(ByteView request, std::string_view name) {
@@ -47,16 +83,22 @@ Result<Membership> decode_membership_offer(ByteView request, std::string_view na
   return *std::move(membership);
 }
 
-Result<std::optional<Membership>> discover_at_start(const Config& config, const std::string& name) {
+Result<std::vector<MembershipReport>> fetch_reports_at_start(const Config& config,
+                                                             const std::string& name) {
   CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring,
                           load_cluster_key_ring(config, KeyScope::kCluster));
   RpcClient client(key_ring);
   client.limit_packet_size(config.network.datagram_bytes);
   // The FaultInjector reports an unreadable file.
   const Result<FaultPlan> plan = config.enable_faults ? read_fault_file(config) : FaultPlan();
-  return discover_membership(client, config, kDiscoveryTimeout, [&](const std::string& peer) {
+  return fetch_membership_reports(client, config, kDiscoveryTimeout, [&](const std::string& peer) {
     return !plan || permits_call(*plan, name, peer, kDiscoveryTimeout);
   });
+}
+
+Result<std::optional<Membership>> discover_at_start(const Config& config, const std::string& name) {
+  CIDREL_ASSIGN_OR_RETURN(const auto reports, fetch_reports_at_start(config, name));
+  return choose_membership(reports);
 }
 
 }  // namespace cidrel

@@ -1,6 +1,7 @@
 #include "node/membership_file.h"
 
 #include "disk/block_file.h"
+#include "disk/file_util.h"
 #include "storage/checkpoint/state_file.h"
 
 namespace cidrel {
@@ -16,7 +17,37 @@ struct TokenFile {
 constexpr std::array<TokenFile, 2> kTokenFiles{
     {{"membership.disk-id", &EntryTokens::disk_id}, {"membership.boot-id", &EntryTokens::boot_id}}};
 
+constexpr BlockFormat kReserveFormat{"reserve", 1};
+constexpr std::string_view kReserveFileName = "membership.reserve";
+// The second is for a disk that is still full after new files have taken a part of the first.
+constexpr std::array<size_t, 2> kReserveSizes{48 << 10, 16 << 10};
+
+Status write_using_reserve(FileSystem& file_system, const std::string& directory,
+                           std::string_view name, const BlockFormat& format, ByteView content) {
+  const std::string path = join_path(directory, name);
+  Status status = write_metadata_file(file_system, path, format, content);
+  if (status || !is_resource_exhaustion(status.get_error())) return status;
+  CIDREL_RETURN_IF_ERROR(file_system.remove_file(join_path(directory, kReserveFileName)));
+  status = write_metadata_file(file_system, path, format, content);
+  std::ignore = reserve_membership_space(file_system, directory);
+  return status;
+}
+
 }  // namespace
+
+Status reserve_membership_space(FileSystem& file_system, const std::string& directory) {
+  const std::string path = join_path(directory, kReserveFileName);
+  if (read_metadata_file(file_system, path, kReserveFormat)) return {};
+  Status status;
+  for (const size_t size : kReserveSizes) {
+    // A file system may store zeros in no space.
+    Bytes content;
+    for (Random random(size); content.size() < size;) ByteWriter(content).write(random.draw_bits());
+    status = write_metadata_file(file_system, path, kReserveFormat, content);
+    if (status) break;
+  }
+  return status;
+}
 
 Result<std::optional<Membership>> read_membership(FileSystem& file_system,
                                                   const std::string& directory) {
@@ -29,8 +60,15 @@ Result<std::optional<Membership>> read_membership(FileSystem& file_system,
 
 Status write_membership(FileSystem& file_system, const std::string& directory,
                         const Membership& membership) {
-  return write_metadata_file(file_system, join_path(directory, kMembershipFileName),
-                             kMembershipFormat, encode_values(membership));
+  return write_using_reserve(file_system, directory, kMembershipFileName, kMembershipFormat,
+                             encode_values(membership));
+}
+
+Error describe_removed_member(std::string_view name, const Membership& membership) {
+  return {fmt::format("this data directory belongs to no member of generation {}. To join as {}, "
+                      "run `cidrel member add`, and start with an empty one",
+                      membership.get_generation(), name),
+          EIDRM};
 }
 
 Result<EntryTokenFiles> EntryTokenFiles::open(FileSystem& file_system, const std::string& directory,
@@ -55,14 +93,23 @@ Result<EntryTokenFiles> EntryTokenFiles::open(FileSystem& file_system, const std
 }
 
 Result<EntryTokens> EntryTokenFiles::issue_tokens(Random& random) {
+  EntryTokens tokens = tokens_;
   for (const auto& [name, token] : kTokenFiles) {
-    if (tokens_.*token != 0) continue;
-    const uint64_t value = random.draw_bits() | 1;
-    CIDREL_RETURN_IF_ERROR(write_metadata_file(*file_system_, join_path(directory_, name),
-                                               kTokenFormat, encode_values(value)));
-    tokens_.*token = value;
+    if (tokens.*token == 0) tokens.*token = random.draw_bits() | 1;
   }
+  CIDREL_RETURN_IF_ERROR(replace_tokens(tokens));
+  CIDREL_RETURN_IF_ERROR(reserve_membership_space(*file_system_, directory_));
   return tokens_;
+}
+
+Status EntryTokenFiles::replace_tokens(const EntryTokens& tokens) {
+  for (const auto& [name, token] : kTokenFiles) {
+    if (tokens.*token == 0 || tokens.*token == tokens_.*token) continue;
+    CIDREL_RETURN_IF_ERROR(write_using_reserve(*file_system_, directory_, name, kTokenFormat,
+                                               encode_values(tokens.*token)));
+    tokens_.*token = tokens.*token;
+  }
+  return {};
 }
 
 }  // namespace cidrel

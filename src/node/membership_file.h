@@ -16,6 +16,13 @@ Result<std::optional<Membership>> read_membership(FileSystem& file_system,
 Status write_membership(FileSystem& file_system, const std::string& directory,
                         const Membership& membership);
 
+// The fatal Error of the replica `name`, whose directory `membership` lacks.
+Error describe_removed_member(std::string_view name, const Membership& membership);
+
+// Keeps space in a file that the other writes here delete when the disk is full. A voter takes no
+// part in a generation before it has stored that.
+Status reserve_membership_space(FileSystem& file_system, const std::string& directory);
+
 // Each token has a file of its own, so that ending it needs no free space.
 class EntryTokenFiles {
  public:
@@ -24,8 +31,10 @@ class EntryTokenFiles {
                                       bool is_disk_intact, bool is_same_boot);
 
   const EntryTokens& get_tokens() const { return tokens_; }
-  // Draws and stores the tokens that have ended.
+  // Draws and stores the tokens that have ended. Fails if a Membership may not fit on the disk.
   Result<EntryTokens> issue_tokens(Random& random);
+  // Stores those of `tokens` that are not 0.
+  Status replace_tokens(const EntryTokens& tokens);
 
  private:
   FileSystem* file_system_ = nullptr;

@@ -16,6 +16,7 @@
 #include "net/thread_task_runner.h"
 #include "node/admin_client.h"
 #include "node/agreement_gate.h"
+#include "node/discovery_timer.h"
 #include "node/json_log_writer.h"
 #include "node/json_text.h"
 #include "node/loop_placement.h"
@@ -37,8 +38,6 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kPlacementInterval = PoolMember::kReportPeriod / 2;
-// A node that no member has agreed with for this long asks the replicas of its file.
-constexpr Duration kDiscoveryInterval = 400ms;
 constexpr Duration kMemberProbeInterval = 20ms;
 constexpr Duration kMemberProbeTimeout = 2s;
 constexpr Duration kAdminTimeout = 2s;
@@ -141,8 +140,8 @@ class NodeRuntime::Implementation {
         AgreementGate::Parameters{
             node_.name, node_.zone, kind_ == NodeKind::kReplica, membership_, settings_,
             [this](PeerId peer) { return transport_->get_peer_address(peer).to_string(); },
-            instance_id_,
-            [this](const Membership& membership) { service_->handle_membership(membership); }},
+            instance_id_, std::bind_front(&Implementation::handle_announcement, this),
+            [this] { return follower_ != nullptr ? follower_->describe_log() : ReportedLog(); }},
         *transport_);
     // A proxy's clients leave it 128 descriptors, and only tools connect to this port.
     constexpr uint64_t kMaxProxyHandshakeCount = 32;
@@ -180,9 +179,8 @@ class NodeRuntime::Implementation {
       membership_pusher_.emplace(node_.name, *gate_, *transport_, *fault_injector_,
                                  *runner_factory_, read_monotonic_time());
       reload_relay_.emplace(node_.data_directory, *gate_, *runner_factory_);
-      rpc_server_->register_method(kMembershipMethod, [this](ByteView) -> Result<Bytes> {
-        return encode_values(copy_membership());
-      });
+      rpc_server_->register_method(kMembershipMethod,
+                                   std::bind_front(&Implementation::answer_discovery, this));
       register_json_method("relay_reload", std::bind_front(&Implementation::relay_reload, this));
     } else {
       reload_listener_.emplace(*gate_, [this](ReloadId id) {
@@ -212,11 +210,11 @@ class NodeRuntime::Implementation {
 
   Status run(NodeService& service) {
     service_ = &service;
+    follower_ = service.get_membership_follower();
     status_sources_.insert(status_sources_.begin(), {loop_.get(), &service});
     rpc_server_->start();
     log_event(LogLevel::kInfo, "node_started", "serving at {} as process {}", node_.address,
               getpid());
-    discovery_time_ = read_monotonic_time();
     loop_->run([this] {
       transport_->deliver_messages();
       const ClockReading now = clock_.read();
@@ -224,10 +222,11 @@ class NodeRuntime::Implementation {
       if (proxy_registry_) proxy_registry_->save_changes(now.monotonic);
       gate_->poll(now.monotonic);
       if (membership_pusher_) membership_pusher_->poll(now.monotonic);
-      discover_if_isolated(now.monotonic);
+      if (auto request = discovery_timer_.poll(now.monotonic, *gate_))
+        start_discovery(*std::move(request));
       const MonotonicTime transport_time = transport_->finish_iteration(now.monotonic);
       stall_monitor_.record_iteration(now.monotonic, wake_time);
-      return std::min({wake_time, transport_time, now.monotonic + kDiscoveryInterval});
+      return std::min({wake_time, transport_time, discovery_timer_.get_due_time()});
     });
     if (kind_ == NodeKind::kProxy) gate_->announce_exit();
     transport_->flush_messages();
@@ -324,39 +323,44 @@ class NodeRuntime::Implementation {
     return config;
   }
 
-  void discover_if_isolated(MonotonicTime now) {
-    if (now - kDiscoveryInterval < std::max(discovery_time_, gate_->get_agreement_time()) ||
-        (kind_ == NodeKind::kReplica && config_.replicas.size() == 1 &&
-         gate_->get_membership().get_generation() == 0)) [[likely]] {
-      return;
-    }
-    discovery_time_ = kNever;
+  void handle_announcement(const MembershipReport& report) {
+    if (follower_ != nullptr && !follower_->handle_announcement(report))
+      discovery_timer_.request_discovery(read_monotonic_time());
+  }
+
+  void start_discovery(DiscoveryTimer::Request request) {
+    if (follower_ == nullptr) return;
     if (!discovery_runner_)
       discovery_runner_ = runner_factory_->create_runner("discovery", TaskPriority::kBackground);
-    const auto discovered = std::make_shared<std::optional<Membership>>();
+    const auto reports = std::make_shared<std::vector<MembershipReport>>();
     discovery_runner_->submit(
-        [this, discovered, key_ring = transport_->get_key_ring()] {
+        [this, reports, members = std::move(request.members),
+         key_ring = transport_->get_key_ring()] {
           RpcClient client(key_ring);
           client.limit_packet_size(transport_->get_probed_size());
           const FaultPlan plan = fault_injector_->copy_plan();
-          *discovered = discover_membership(
+          *reports = fetch_membership_reports(
               client, collect_discovery_tables(), kDiscoveryTimeout, [&](const std::string& peer) {
-                return permits_call(plan, node_.name, peer, kDiscoveryTimeout);
+                return peer != node_.name &&
+                       (members.empty() || std::ranges::count(members, peer, &Member::name) > 0) &&
+                       permits_call(plan, node_.name, peer, kDiscoveryTimeout);
               });
         },
-        [this, discovered] {
-          discovery_time_ = read_monotonic_time();
-          if (*discovered) offer_discovered_membership(**discovered);
+        [this, reports, own_report = std::move(request.own_report)] {
+          discovery_timer_.finish_discovery(read_monotonic_time());
+          if (kind_ == NodeKind::kReplica) reports->push_back(own_report);
+          follower_->handle_discovery(std::move(*reports));
         });
   }
 
-  void offer_discovered_membership(const Membership& membership) {
-    const Membership& own = gate_->get_membership();
-    // A proxy cannot tell the founders from the replicas that follow them in its file.
-    const bool corrects_guess = kind_ == NodeKind::kProxy && own.get_generation() == 0 &&
-                                gate_->get_agreement_time() == MonotonicTime::min() &&
-                                membership.get_voter_count() < own.get_voter_count();
-    if (membership.supersedes(own) || corrects_guess) service_->handle_membership(membership);
+  // On a thread of the RPC server.
+  Result<Bytes> answer_discovery(ByteView request) {
+    if (request != kReportRequest) return encode_values(copy_membership());
+    // A stalled replica still names the members.
+    const Result<MembershipReport> report = call_on_loop<MembershipReport>(
+        *loop_, kDiscoveryTimeout / 2, [this] { return gate_->make_report(); });
+    return report ? encode_values(report->membership, report->log)
+                  : encode_values(copy_membership());
   }
 
   // On a thread of the RPC server. A node that a member has ever agreed with needs no offer.
@@ -364,8 +368,7 @@ class NodeRuntime::Implementation {
     CIDREL_ASSIGN_OR_RETURN(const Membership membership,
                             decode_membership_offer(request, node_.name));
     CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(*loop_, kAdminTimeout, [this, membership] {
-      if (gate_->get_agreement_time() == MonotonicTime::min())
-        offer_discovered_membership(membership);
+      if (gate_->get_agreement_time() == MonotonicTime::min()) handle_announcement({membership});
       return Status();
     }));
     return Bytes();
@@ -641,7 +644,7 @@ class NodeRuntime::Implementation {
   const Versions supported_versions_;
   std::mutex membership_mutex_;
   Membership membership_ = make_founding_membership(config_);  // A copy of the gate's.
-  MonotonicTime discovery_time_;  // When the last discovery ended. kNever during one.
+  DiscoveryTimer discovery_timer_;
   // Tells processes apart that have the same name and PID on different hosts.
   const std::string instance_id_ = fmt::format("{:016x}", generate_random_integer());
   LogLimiter mismatch_log_limiter_;
@@ -651,6 +654,7 @@ class NodeRuntime::Implementation {
   JsonLogWriter log_writer_;
   SoftwareClock clock_;
   NodeService* service_ = nullptr;
+  MembershipFollower* follower_ = nullptr;
   StatusSources status_sources_;
   LoopStallMonitor stall_monitor_;
   uint64_t cross_zone_bytes_ = 0;

@@ -14,7 +14,7 @@
 #include "config/cluster_settings.h"
 #include "config/config.h"
 #include "net/event_loop.h"
-#include "protocol/types/membership.h"
+#include "protocol/types/membership_report.h"
 
 namespace cidrel {
 
@@ -41,8 +41,8 @@ class NodeService : public StatusSource {
   // On the first SIGTERM or SIGINT. The service drains, then calls NodeRuntime::stop(). A second
   // signal stops the loop at once.
   virtual void begin_shutdown(ClockReading now) = 0;
-  // Gets a newer Membership from another node. To adopt it, call NodeRuntime::set_membership().
-  virtual void handle_membership(const Membership& /*membership*/) {}
+  // It gets other nodes' Memberships, and adopts one through NodeRuntime::set_membership().
+  virtual MembershipFollower* get_membership_follower() { return nullptr; }
   // On SIGHUP and the `reload` method, with the file's new contents.
   virtual Status reload_config(const Config& /*config*/) { return {}; }
 };

@@ -13,6 +13,7 @@
 #include "protocol/election/leadership_policy.h"
 #include "protocol/election/view_change.h"
 #include "protocol/membership/learner.h"
+#include "protocol/membership/replica_membership_selector.h"
 #include "protocol/recovery/commit_witnesses.h"
 #include "protocol/recovery/disk_marks.h"
 #include "protocol/recovery/divergence_detector.h"
@@ -81,6 +82,7 @@ class Replica {
   Result<Hash128> get_log_hash(LogIndex index) const;
   // Joins the new log that plan_loss_acceptance has chosen.
   Status accept_loss(ClockReading now, const LossPlan& plan);
+  bool is_replaced_by(const LossPlan& plan) const;
   // Takes the operator's word that the disk was not rolled back. It is idempotent, and durable once
   // ReplicaStatus::disk_state is kConfirmed. Fails for a disk that is incomplete, new or a copy.
   Status confirm_disk(ClockReading now);
@@ -106,6 +108,20 @@ class Replica {
   // Returns the next generation once its seal has committed. The replica then does nothing more.
   std::optional<Membership> find_committed_seal();
   bool holds_seal_of(const Membership& membership) const;
+  // The result refers to this replica and to `membership`.
+  LocalMember describe_member(const Membership& membership) const;
+  // Whether it leads or follows with a majority, or is a learner that is current.
+  bool is_log_serving() const;
+  // What a voter knows by itself about the generations after its own, in place of their tokens.
+  struct EntryEvidence {
+    bool is_disk_continuous = false;  // No other disk has voted for it there.
+    bool is_confirmed = false;        // Nor has this one, before a rollback.
+  };
+  EntryEvidence get_entry_evidence() const;
+  // Leaves the log for `lineage`, which has replaced it in the epoch of `view`.
+  void join_successor_log(ClockReading now, const LogLineage& lineage, View view);
+  // Stops taking part, and keeps the disk, which may hold the last copy of some writes.
+  void stop_on_contradiction(std::string reason);
   bool has_learner_source() const { return learner_ && learner_->has_source(); }
   uint64_t get_view_epoch() const { return get_epoch(context_.get_view()); }
   // Returns what the next Replica starts from, whose pool must outlive this one. Only
@@ -162,6 +178,7 @@ class Replica {
   void update_buffers();
   void update_leadership();
   void update_lineage();
+  void join_majority_log(const LineageTracker::MajorityLog& majority);
   void renew_log_id(const LogLineage& lineage);
   bool is_role_durable() const;
   // Whether its log or its execution is too far behind for a prompt vote or for leading.
@@ -201,8 +218,6 @@ class Replica {
   // Ends the role, lets `change_log` advance the commit point, and resumes.
   void restart_role(View commit_view, const std::function<void()>& change_log);
   void discard_abandoned_state();
-  // Stops taking part, and keeps the disk, which may hold the last copy of some writes.
-  void stop_on_contradiction(std::string reason);
 
   ReplicaInputs inputs_;
   LoopbackSender loopback_;

@@ -35,18 +35,30 @@ void Replica::update_lineage() {
     CIDREL_PROBE("protocol.foreign_log_stopped");
     return stop_on_contradiction(majority->conflict);
   }
+  join_majority_log(*majority);
+}
+
+void Replica::join_successor_log(ClockReading now, const LogLineage& lineage, View view) {
+  if (learner_ || get_epoch(view) <= get_view_epoch()) return;
+  inputs_.now = now;
+  CIDREL_PROBE("protocol.discovered_successor_joined");
+  join_majority_log({.lineage = lineage, .view = view});
+}
+
+void Replica::join_majority_log(const LineageTracker::MajorityLog& majority) {
+  const bool is_new = is_newly_formatted();
   log_event(LogLevel::kInfo, "log_joined", "joining log_id {:?}, which a majority has joined",
-            format_log_id(majority->lineage.id));
+            format_log_id(majority.lineage.id));
   const bool is_replaced =
-      majority->lineage.replaces_log(context_.metadata.get_lineage().get_stable_id());
-  lineage_tracker_.join_log(majority->lineage);
+      majority.lineage.replaces_log(context_.metadata.get_lineage().get_stable_id());
+  lineage_tracker_.join_log(majority.lineage);
   needs_heartbeat_round_ = true;
-  const bool is_later_epoch = get_epoch(majority->view) > get_epoch(context_.get_view());
+  const bool is_later_epoch = get_epoch(majority.view) > get_epoch(context_.get_view());
   // It has voted for nothing in a later epoch. A restart goes on to check that its disk is not old.
   // An empty disk of an unrelated log may have passed that check before a majority served this one,
   // in which another disk of this replica may have voted. So it recovers.
-  if (is_later_epoch && is_participating() && is_replaced) return start_view_change(majority->view);
-  if (is_later_epoch) context_.metadata.set_view(majority->view);
+  if (is_later_epoch && is_participating() && is_replaced) return start_view_change(majority.view);
+  if (is_later_epoch) context_.metadata.set_view(majority.view);
   if (context_.state != ReplicaState::kRestarting || (registration_ && !is_replaced) || is_new ||
       !is_later_epoch) {
     start_recovery("the disk lacks the log that a majority serves");
@@ -73,6 +85,12 @@ void Replica::renew_log_id(const LogLineage& lineage) {
   if (recovery_) start_recovery("the log_id has changed");
 }
 
+bool Replica::is_replaced_by(const LossPlan& plan) const {
+  const LogId log_id = context_.get_log_id();
+  return get_view_epoch() < get_epoch(plan.view) &&
+         (log_id == LogId{} || is_newly_formatted() || plan.lineage.replaces_log(log_id));
+}
+
 Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   if (context_.execution.is_discarding())
     return make_error("{} is discarding its state; try again", describe_replica(context_.self));
@@ -87,10 +105,7 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
       (metadata.view > plan.view || get_epoch(metadata.last_normal_view) == get_epoch(plan.view))) {
     return {};
   }
-  const bool is_planned =
-      get_epoch(metadata.view) < get_epoch(plan.view) &&
-      (log_id == LogId{} || metadata.is_newly_formatted() || plan.lineage.replaces_log(log_id));
-  if (context_.state == ReplicaState::kDiverged || !(has_joined || is_planned)) {
+  if (context_.state == ReplicaState::kDiverged || !(has_joined || is_replaced_by(plan))) {
     return make_error("{} has log_id {:?} and view {}, which the plan does not replace",
                       describe_replica(context_.self), format_log_id(log_id), metadata.view);
   }

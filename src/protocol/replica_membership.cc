@@ -36,8 +36,7 @@ std::optional<Membership> Replica::find_committed_seal() {
 
 bool Replica::holds_seal_of(const Membership& membership) const {
   return get_epoch(context_.get_view()) == membership.epoch &&
-         holds_seal(membership, get_lineage(), context_.log.get_commit_point(),
-                    context_.get_commit_view());
+         holds_seal(membership, get_lineage(), context_.log, context_.get_commit_view());
 }
 
 // Such entries would move the replica into a view whose voters it does not know.

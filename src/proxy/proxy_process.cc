@@ -9,6 +9,7 @@
 #include "node/node_runtime.h"
 #include "os/entropy.h"
 #include "os/resource_usage.h"
+#include "protocol/membership/proxy_membership_selector.h"
 #include "proxy/client_security.h"
 #include "proxy/client_server.h"
 #include "proxy/command_tracer.h"
@@ -70,13 +71,7 @@ class ProxyService : public NodeService {
     core_.handle_message(now, source, message);
   }
 
-  void handle_membership(const Membership& membership) override {
-    if (Status status = check_version_support(membership.versions, supported_versions_); !status)
-      return runtime_.stop(std::move(status));
-    runtime_.set_membership(membership);
-    core_.set_membership(runtime_.read_clock(), membership, runtime_.get_node_config().zone);
-    core_.set_logged_program(program_identity_.get_logged_program(membership.versions));
-  }
+  MembershipFollower* get_membership_follower() override { return &membership_selector_; }
 
   MonotonicTime poll(ClockReading now) override {
     const MonotonicTime next_time = server_.poll(now);
@@ -134,6 +129,14 @@ class ProxyService : public NodeService {
   }
 
  private:
+  void adopt_membership(const Membership& membership) {
+    if (Status status = check_version_support(membership.versions, supported_versions_); !status)
+      return runtime_.stop(std::move(status));
+    runtime_.set_membership(membership);
+    core_.set_membership(runtime_.read_clock(), membership, runtime_.get_node_config().zone);
+    core_.set_logged_program(program_identity_.get_logged_program(membership.versions));
+  }
+
   Result<nlohmann::json> restart_tracing(const nlohmann::json& request) {
     nlohmann::json traces = nlohmann::json::array();
     for (const CommandTrace& trace :
@@ -149,6 +152,13 @@ class ProxyService : public NodeService {
   const ProgramIdentity program_identity_;
   ProxyCore core_;
   ClientServer server_;
+  ProxyMembershipSelector membership_selector_{
+      runtime_.get_membership(),
+      [this] {
+        const ProxyStatus status = core_.get_status();
+        return ProxyMembershipSelector::ProxyLog{parse_log_id(status.log_id), status.is_ready};
+      },
+      std::bind_front(&ProxyService::adopt_membership, this)};
   MonotonicTime drain_end_time_ = kNever;
   bool has_users_ = false;
   bool has_started_ = false;

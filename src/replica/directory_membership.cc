@@ -47,6 +47,10 @@ Result<std::optional<Membership>> load_directory_membership(const Config& config
   CIDREL_ASSIGN_OR_RETURN(std::optional<Membership> stored,
                           read_membership(*file_system, node.data_directory));
   const auto identity = read_directory_identity(*file_system, node.data_directory);
+  if (identity && stored && stored->epoch > 0 && stored->get_generation() > 0 &&
+      !stored->find_member(name)) {
+    return describe_removed_member(name, *stored);
+  }
   if (!identity || identity->cluster_id != config.cluster_id ||
       (stored && stored->get_generation() > 0)) {
     return stored;

@@ -66,7 +66,10 @@ Result<std::unique_ptr<GenerationManager>> GenerationManager::open(Parameters pa
   CIDREL_RETURN_IF_ERROR(manager->record_initial_membership(restored));
   const bool is_complete = restored.metadata.is_complete();
   manager->awaits_confirmation_ = manager->may_have_later_voters(restored);
+  manager->poll_time_ = now.monotonic;
   manager->build_replica(std::move(restored), now);
+  // Without it, the member issues no tokens.
+  std::ignore = reserve_membership_space(file_system, manager->parameters_.directory);
   manager->is_provisional_ =
       !is_complete && manager->replica_->get_log().get_last_index() == LogIndex{};
   return manager;
@@ -159,6 +162,7 @@ ReplicaStatus GenerationManager::get_status() const {
 }
 
 Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
+  poll_time_ = now.monotonic;
   MonotonicTime wake_time = kNever;
   if (!is_suspended()) {
     wake_time = replica_->poll(now);
@@ -175,7 +179,10 @@ Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
     return wake_time;
   }
 
-  if (offer_) CIDREL_RETURN_IF_ERROR(adopt_offer());
+  if (offer_) {
+    CIDREL_RETURN_IF_ERROR(adopt_offer(now));
+    wake_time = now.monotonic;
+  }
   if (store_time_ <= now.monotonic) store_membership(now.monotonic);
   const bool is_rebuild_due = needs_rebuild_
                                   ? store_time_ == kNever
@@ -190,27 +197,11 @@ Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
   return is_suspended() ? store_time_ : std::min(wake_time, store_time_);
 }
 
-void GenerationManager::offer_membership(const Membership& membership) {
-  if (membership.supersedes(offer_ ? *offer_ : membership_) && is_own_log(membership))
-    offer_ = membership;
-}
-
-// A node of a cluster that was formatted again, or of an abandoned epoch, must not stop this one.
-bool GenerationManager::is_own_log(const Membership& membership) const {
-  if (membership.is_same_generation(membership_)) return true;
-  const ReplicaStatus status = replica_->get_status();
-  const LogLineage& lineage = status.lineage;
-  if (membership.epoch != get_epoch(status.view)) return membership.epoch > get_epoch(status.view);
-  return lineage.id == LogId{} || status.last_index == LogIndex{} ||
-         std::ranges::any_of(membership.log_ids, [&](LogId id) {
-           return id == lineage.id || lineage.replaces_log(id);
-         });
-}
-
 void GenerationManager::offer_own_knowledge() {
   if (const std::optional<Membership> next = replica_->find_committed_seal()) [[unlikely]] {
     CIDREL_PROBE("membership.seal_committed");
-    if (!offer_ || next->supersedes(*offer_)) offer_ = next;
+    if (!offer_ || next->supersedes(offer_->report.membership))
+      offer_ = {MembershipDecision::Action::kAdopt, {*next}};
   }
   // A disk that was formatted by mistake recovers instead, and so finalizes no upgrade.
   if (is_founding_ && !replica_->is_newly_formatted()) [[unlikely]] {
@@ -227,31 +218,63 @@ void GenerationManager::offer_own_knowledge() {
   }
 }
 
-Status GenerationManager::adopt_offer() {
-  Membership next = *std::exchange(offer_, std::nullopt);
+// An empty directory may have taken its ID from an outdated list.
+bool GenerationManager::is_member_of(const Membership& next) const {
+  const Member* member = next.find_member(parameters_.member.name);
+  const Member& own_member = *membership_.find_member(parameters_.member.name);
+  return member != nullptr && member->slot == own_member.slot &&
+         (member->get_id() == own_member.get_id() || is_provisional_ ||
+          replica_->get_log().get_last_index() == LogIndex{});
+}
+
+Error GenerationManager::leave_cluster(const Membership& next) {
   const std::string& name = parameters_.member.name;
+  if (is_provisional_ && (next.find_member(name) || membership_.get_generation() == 0)) {
+    correction_ = next;
+    return Error{fmt::format("{} began on an empty directory in slot {}, which generation {} does "
+                             "not give it; it starts again",
+                             name, membership_.find_member(name)->slot, next.get_generation()),
+                 EIDRM};
+  }
+  // The voters of a replaced log would otherwise serve it after each restart.
+  if (next.epoch > replica_->get_view_epoch() && membership_.find_voter_index(name) &&
+      !is_provisional_) {
+    Membership stored = next;
+    std::erase_if(stored.learners, [&](const Member& learner) { return learner.name == name; });
+    if (Status status = write_membership(parameters_.file_system, parameters_.directory, stored);
+        !status) {
+      return status.get_error();
+    }
+  }
+  return describe_removed_member(name, next);
+}
+
+Status GenerationManager::adopt_offer(ClockReading now) {
+  using Action = MembershipDecision::Action;
+  auto [action, report, reason] = *std::exchange(offer_, std::nullopt);
+  if (action == Action::kStop) {
+    if (role_ == MemberRole::kSuspended) role_ = MemberRole::kLearner;
+    replica_->stop_on_contradiction(std::move(reason));
+    return {};
+  }
+  Membership& next = report.membership;
   CIDREL_RETURN_IF_ERROR(
       check_version_support(next.versions, parameters_.member.supported_versions));
-  const Member* member = next.find_member(name);
-  const Member& own_member = *membership_.find_member(name);
-  // An empty directory may have taken its ID from an outdated list.
-  if (member == nullptr || member->slot != own_member.slot ||
-      (member->get_id() != own_member.get_id() && !is_provisional_ &&
-       replica_->get_log().get_last_index() != LogIndex{})) {
-    if (is_provisional_ && (member != nullptr || membership_.get_generation() == 0)) {
-      correction_ = next;
-      return Error{
-          fmt::format("{} began on an empty directory in slot {}, which generation {} does "
-                      "not give it; it starts again",
-                      name, own_member.slot, next.get_generation()),
-          EIDRM};
-    }
-    return Error{
-        fmt::format("this data directory belongs to no member of generation {}. To join as "
-                    "{}, run `cidrel member add`, and start with an empty one",
-                    next.get_generation(), name),
-        EIDRM};
+  if (!is_member_of(next)) return leave_cluster(next);
+  if (action == Action::kJoinRenewal || action == Action::kRewind) {
+    // Another disk may have voted in that log.
+    CIDREL_ASSIGN_OR_RETURN(
+        token_files_, EntryTokenFiles::open(parameters_.file_system, parameters_.directory,
+                                            /*is_disk_intact=*/false, /*is_same_boot=*/false));
+    needs_rewind_ = action == Action::kRewind;
+    needs_rebuild_ = true;
   }
+  if (action == Action::kJoinSuccessor && next.is_same_generation(membership_) &&
+      role_ != MemberRole::kSuspended && !needs_rebuild_) {
+    replica_->join_successor_log(now, report.log.lineage, report.log.view);
+  }
+  if (action != Action::kAdopt || !next.is_same_generation(membership_))
+    inherited_tokens_ = action == Action::kAdopt ? find_inheritable_tokens(next) : EntryTokens{};
   if (!next.is_same_generation(membership_)) {
     log_event(LogLevel::kInfo, "generation_adopted",
               "generation {} follows index {}, with the voters {}, cluster version {} and "
@@ -271,8 +294,11 @@ Status GenerationManager::adopt_offer() {
 }
 
 void GenerationManager::store_membership(MonotonicTime now) {
-  const Status status =
-      write_membership(parameters_.file_system, parameters_.directory, membership_);
+  Status status = token_files_.replace_tokens(inherited_tokens_);
+  if (status) {
+    inherited_tokens_ = {};
+    status = write_membership(parameters_.file_system, parameters_.directory, membership_);
+  }
   store_time_ = status ? kNever : now + kStoreRetryInterval;
   is_stored_ |= status.is_ok();
   if (!status && store_error_.empty())
@@ -309,6 +335,7 @@ std::vector<MemberSlot> GenerationManager::choose_sources() const {
 void GenerationManager::build_replica(RestoredReplica restored, ClockReading now) {
   const std::string& name = parameters_.member.name;
   const WalSequence previous_sequence = parameters_.wal.get_last_sequence();
+  if (std::exchange(needs_rewind_, false)) rewind_view(restored);
   role_ = GenerationEntry(membership_, restored, parameters_.wal)
               .assume_role({name, token_files_.get_tokens(), parameters_.trusts_rebooted_disks});
   const bool is_voter = role_ == MemberRole::kVoter || role_ == MemberRole::kEnteringVoter;

@@ -25,7 +25,7 @@ struct MemberEnvironment {
 
 // Keeps a member in the newest generation that it knows of. It stores the Membership, and builds a
 // Replica for each role, which inherits the log. For the ordering thread.
-class GenerationManager {
+class GenerationManager final : public MembershipFollower {
  public:
   using ReplicaFactory = std::function<std::unique_ptr<Replica>(const ReplicaIdentity&,
                                                                 RestoredReplica, ClockReading)>;
@@ -64,8 +64,14 @@ class GenerationManager {
 
   // Polls the replica. An Error is fatal: the member was removed, or lacks a version.
   Result<MonotonicTime> poll(ClockReading now);
-  // The next poll() adopts `membership` if it is newer, and belongs to this replica's log.
-  void offer_membership(const Membership& membership);
+  // The next poll() acts on what these two have decided.
+  bool handle_announcement(const MembershipReport& report) override;
+  void handle_discovery(std::vector<MembershipReport> reports) override;
+  ReportedLog describe_log() override;
+  // Enters a generation of `accept-loss --voters`, and accepts `plan` in the same step. A refusal
+  // changes nothing. Blocks.
+  Status force_membership(ClockReading now, const Membership& forced,
+                          const std::optional<LossPlan>& plan);
   // Returns the tokens for a seal that makes this member a voter. Blocks.
   Result<EntryTokens> issue_tokens() { return token_files_.issue_tokens(random_); }
   // See Replica::confirm_disk().
@@ -79,9 +85,14 @@ class GenerationManager {
   Status record_initial_membership(const RestoredReplica& restored);
   bool may_have_later_voters(const RestoredReplica& restored) const;
   void confirm_initial_membership(MonotonicTime now);
-  bool is_own_log(const Membership& membership) const;
+  void offer_membership(const Membership& membership);
+  Status check_forced_membership(const Membership& forced,
+                                 const std::optional<LossPlan>& plan) const;
+  bool is_member_of(const Membership& next) const;
+  Error leave_cluster(const Membership& next);
+  EntryTokens find_inheritable_tokens(const Membership& next) const;
   void offer_own_knowledge();
-  Status adopt_offer();
+  Status adopt_offer(ClockReading now);
   void store_membership(MonotonicTime now);
   bool needs_other_sources(MonotonicTime now);
   std::vector<MemberSlot> choose_sources() const;
@@ -91,7 +102,11 @@ class GenerationManager {
   EntryTokenFiles token_files_;
   Random random_;
   Membership membership_;
-  std::optional<Membership> offer_;
+  ReplicaMembershipSelector selector_;
+  std::optional<MembershipDecision> offer_;
+  EntryTokens inherited_tokens_;  // They are stored before `membership_`.
+  bool needs_rewind_ = false;     // The next Replica starts in a lower view.
+  MonotonicTime poll_time_;
   MemberRole role_ = MemberRole::kSuspended;
   bool needs_rebuild_ = false;  // `replica_` belongs to an earlier generation.
   // Of the next attempt to store `membership_`. kNever once it is stored.

@@ -35,6 +35,10 @@ constexpr Duration kPeerStartTimeout = 3s;
 // Release 0.3.0 wrote this file while a peer discarded request IDs.
 constexpr std::string_view kIdLossPlanFileName = "id-loss-plan";
 
+LossPlan parse_loss_plan(const json& request) {
+  return {View{request.at("view").get<uint64_t>()}, parse_lineage_fields(request)};
+}
+
 class ReplicaService final : public NodeService {
  public:
   ReplicaService(NodeRuntime& runtime, ReplicaNode& node, ExecutionThread& execution_thread,
@@ -83,9 +87,7 @@ class ReplicaService final : public NodeService {
     node_.handle_message(now, source, message);
   }
 
-  void handle_membership(const Membership& membership) override {
-    node_.get_generations().offer_membership(membership);
-  }
+  MembershipFollower* get_membership_follower() override { return &node_.get_generations(); }
 
   MonotonicTime poll(ClockReading now) override {
     node_.receive_storage_events();
@@ -217,8 +219,8 @@ class ReplicaService final : public NodeService {
   }
 
   Result<json> accept_loss(const json& request) {
-    const LossPlan plan{View{request.at("view").get<uint64_t>()}, parse_lineage_fields(request)};
-    CIDREL_RETURN_IF_ERROR(node_.get_replica().accept_loss(runtime_.read_clock(), plan));
+    CIDREL_RETURN_IF_ERROR(
+        node_.get_replica().accept_loss(runtime_.read_clock(), parse_loss_plan(request)));
     previewed_source_.clear();
     return json::object();
   }
@@ -237,7 +239,9 @@ class ReplicaService final : public NodeService {
 
   Result<json> force_membership(const json& request) {
     CIDREL_ASSIGN_OR_RETURN(const Membership membership, parse_membership_request(request));
-    handle_membership(membership);
+    CIDREL_RETURN_IF_ERROR(node_.get_generations().force_membership(
+        runtime_.read_clock(), membership,
+        request.contains("view") ? std::optional(parse_loss_plan(request)) : std::nullopt));
     return json::object();
   }
 
@@ -269,8 +273,8 @@ Status offer_later_generation(const Config& config, const std::string& name,
   const Membership& own = generations.get_membership();
   const Config peers = add_member_tables(config, own);
   if (own.get_voter_count() > 1 || peers.replicas.size() == 1) return {};
-  CIDREL_ASSIGN_OR_RETURN(const std::optional<Membership> answer, discover_at_start(peers, name));
-  if (answer && answer->get_generation() > 0) generations.offer_membership(*answer);
+  CIDREL_ASSIGN_OR_RETURN(auto reports, fetch_reports_at_start(peers, name));
+  generations.handle_discovery(std::move(reports));
   return {};
 }
 

@@ -42,6 +42,8 @@ class Cluster {
   size_t get_view_count() const { return invariants_->get_view_count(); }
   // The newest that any replica has adopted.
   const Membership& get_membership() const { return environment_.membership; }
+  // Call it when the cluster returns to an earlier generation.
+  void set_membership(const Membership& membership) { environment_.membership = membership; }
   bool is_member(const Host& host) const { return get_membership().find_member(host.get_name()); }
   // The normal leader with the highest view, or null.
   ReplicaHost* find_leader();

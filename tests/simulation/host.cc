@@ -1,6 +1,7 @@
 #include "simulation/host.h"
 
 #include "node/fault_injector.h"
+#include "node/membership_discovery.h"
 
 namespace cidrel::simulation {
 namespace {
@@ -54,6 +55,7 @@ void Host::start() {
   world_.trace("{} starts", name_);
   world_.set_running_host(name_);
   ++start_count_;
+  discovery_timer_ = {};
   if (index_ >= kMaxReplicas) peer_id_ = peer_id_ + kMaxHosts;
   runner_factory_.emplace(
       world_.get_scheduler(), [this] { request_poll(); },
@@ -70,24 +72,41 @@ MessageSender& Host::create_gate(const ClusterDefinition& definition,
       AgreementGate::Parameters{
           name_, "zone", index_ < kMaxReplicas, membership, list_cluster_settings(definition),
           [](PeerId peer) { return fmt::format("host-{}", get_host_index(peer)); }, "",
-          [this](const Membership& newer) { handle_membership(newer); }},
+          [this](const MembershipReport& report) {
+            if (!get_membership_follower()->handle_announcement(report))
+              discovery_timer_.request_discovery(read_clock().monotonic);
+          },
+          [this] {
+            MembershipFollower* follower = get_membership_follower();
+            return follower != nullptr ? follower->describe_log() : ReportedLog();
+          }},
       transport);
 }
 
-void Host::discover_membership() {
-  if (!is_running_ || is_crashing_ || is_paused() ||
-      gate_->get_agreement_time() > read_clock().monotonic - 400ms) {
-    return;
-  }
-  for (const Host* seed : std::span(environment_.hosts).first(kMaxReplicas)) {
-    if (seed && seed->is_running_ && seed->get_membership().supersedes(get_membership()) &&
-        seed->get_membership().get_generation() > 0 &&
-        !environment_.network.is_cut(index_, seed->index_)) {
-      world_.set_running_host(name_);
-      handle_membership(seed->get_membership());
-      request_poll();
+void Host::start_discovery(DiscoveryTimer::Request request) {
+  std::vector<MembershipReport> reports;
+  if (index_ < kMaxReplicas) reports.push_back(std::move(request.own_report));
+  Duration duration = 1ms;
+  for (const Host* peer : std::span(environment_.hosts).first(kMaxReplicas)) {
+    if (!peer || peer == this ||
+        (!request.members.empty() &&
+         std::ranges::count(request.members, peer->index_, &Member::slot) == 0)) {
+      continue;
+    }
+    if (environment_.network.is_cut(index_, peer->index_) || peer->is_paused()) {
+      duration = kDiscoveryTimeout;
+    } else if (peer->is_running_ && !peer->is_crashing_) {
+      reports.push_back(peer->gate_->make_report());
     }
   }
+  world_.get_scheduler().schedule_after(duration, [this, reports, start_count = start_count_] {
+    if (!is_running_ || is_crashing_ || start_count != start_count_) return;
+    discovery_timer_.finish_discovery(read_clock().monotonic);
+    request_poll();
+    if (is_paused()) return;
+    world_.set_running_host(name_);
+    get_membership_follower()->handle_discovery(reports);
+  });
 }
 
 void Host::crash() {
@@ -196,7 +215,12 @@ void Host::run_iteration() {
     }
     socket_buffer_.pop_front();
   }
-  const MonotonicTime wake_time = poll_process();
+  MonotonicTime wake_time = poll_process();
+  if (!is_crashing_) {
+    if (auto request = discovery_timer_.poll(read_clock().monotonic, *gate_))
+      start_discovery(*std::move(request));
+    wake_time = std::min(wake_time, discovery_timer_.get_due_time());
+  }
   if (!socket_buffer_.empty()) request_poll();
   if (wake_time == kNever) return;
   const MonotonicTime now = world_.get_time();

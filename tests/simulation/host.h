@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/agreement_gate.h"
+#include "node/discovery_timer.h"
 #include "simulation/network.h"
 #include "support/simulated_peer_rpc.h"
 #include "support/simulated_task_runner.h"
@@ -45,8 +46,6 @@ class Host : protected MessageSender {
     return gate_->list_mismatches(read_clock().monotonic, true);
   }
   const Membership& get_membership() const { return gate_->get_membership(); }
-  // Does what NodeRuntime does when no member has agreed with the process for long.
-  void discover_membership();
 
   // Each does nothing if the process is already in that state.
   void start();
@@ -68,7 +67,8 @@ class Host : protected MessageSender {
   virtual bool create_process() = 0;
   virtual void destroy_process() = 0;
   virtual void handle_message(PeerId source, ByteView message) = 0;
-  virtual void handle_membership(const Membership& membership) = 0;
+  // Null while the process starts.
+  virtual MembershipFollower* get_membership_follower() = 0;
   // Returns the time of the next poll, on the host's monotonic clock.
   virtual MonotonicTime poll_process() = 0;
 
@@ -95,6 +95,8 @@ class Host : protected MessageSender {
  private:
   void receive_message(PeerId source, const SharedBytes& message);
   void run_iteration();
+  // Does what NodeRuntime does. Every node's file lists all replicas.
+  void start_discovery(DiscoveryTimer::Request request);
   void arm_timer();
   void charge_message(ByteView message, uint32_t copy_count = 1);
 
@@ -102,6 +104,7 @@ class Host : protected MessageSender {
   std::string name_;
   PeerId peer_id_;
   std::optional<AgreementGate> gate_;
+  DiscoveryTimer discovery_timer_;
   bool is_running_ = false;
   bool is_crashing_ = false;
   uint64_t start_count_ = 0;

@@ -28,18 +28,17 @@ MembershipOperator::MembershipOperator(Cluster& cluster)
       mean_gap_(random_.draw_log_uniform(5ms, 60ms)),
       voter_sets_{{cluster.get_membership()}} {
   voter_sets_.front().loss_counts.fill(0);
-  schedule_discovery();
+  schedule_binary_upgrade();
 }
 
-void MembershipOperator::schedule_discovery() {
+void MembershipOperator::schedule_binary_upgrade() {
   world_.get_scheduler().schedule_after(400ms, [this] {
-    for (Host* host : cluster_.get_hosts()) host->discover_membership();
     // A binary may have been rolled back just before a seal committed.
     for (ReplicaHost& host : cluster_.get_replicas()) {
       host.set_supported_versions(
           std::max(host.get_supported_versions(), cluster_.get_membership().versions));
     }
-    schedule_discovery();
+    schedule_binary_upgrade();
   });
 }
 

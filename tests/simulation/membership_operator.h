@@ -38,7 +38,7 @@ class MembershipOperator {
   };
 
   bool has_complete_majority(const VoterSet& voters, const ReplicaHost* lost_host);
-  void schedule_discovery();
+  void schedule_binary_upgrade();
   void schedule_change();
   std::optional<Membership> draw_change();
   std::optional<Membership> draw_upgrade_step();

@@ -53,6 +53,13 @@ RuleId Network::partition_hosts(HostMask first, HostMask second) {
   return add_rule({.sources = first, .destinations = second, .is_bidirectional = true});
 }
 
+RuleId Network::drop_datagrams(HostMask sources, HostMask destinations) {
+  return add_rule({.sources = sources,
+                   .destinations = destinations,
+                   .drops_announcements = true,
+                   .predicate = [](const Message&) { return true; }});
+}
+
 void Network::remove_rule(RuleId id) {
   const auto rule = rules_.extract(id);
   if (!rule) return;
@@ -66,7 +73,12 @@ void Network::remove_all_rules() {
 
 void Network::send(PeerId source, PeerId destination, ByteView bytes) {
   if (AgreementGate::is_announcement(bytes)) {
-    if (can_connect(get_host_index(source), get_host_index(destination))) {
+    const auto drops_announcement = [&](const auto& rule) {
+      return rule.second.drops_announcements &&
+             rule.second.covers_link(get_host_index(source), get_host_index(destination));
+    };
+    if (std::ranges::none_of(rules_, drops_announcement) &&
+        can_connect(get_host_index(source), get_host_index(destination))) {
       schedule_delivery({source, destination, std::make_shared<const Bytes>(bytes)}, {});
     }
   } else if (const auto message =

@@ -47,8 +47,9 @@ struct LinkRule {
   Action action = Action::kDrop;
   double probability = 1;
   Duration delay{};
-  bool delays_calls = false;  // `delay` applies to each direction of a TCP exchange too.
-  bool drops_calls = false;   // TCP exchanges time out, whatever `types` is.
+  bool delays_calls = false;         // `delay` applies to each direction of a TCP exchange too.
+  bool drops_calls = false;          // TCP exchanges time out, whatever `types` is.
+  bool drops_announcements = false;  // Otherwise they pass exactly if a TCP exchange would.
   bool is_bidirectional = false;
   std::function<bool(const Message&)> predicate;
 };
@@ -70,6 +71,8 @@ class Network {
   // Drops everything between the two sets, both ways.
   RuleId partition_hosts(HostMask first, HostMask second);
   RuleId isolate_hosts(HostMask hosts) { return partition_hosts(hosts, kAllHosts & ~hosts); }
+  // As if `sources` had no address for `destinations`, whose calls they still answer.
+  RuleId drop_datagrams(HostMask sources, HostMask destinations);
   // The messages that the rule held are delivered. An unknown `id` is ignored.
   void remove_rule(RuleId id);
   void remove_all_rules();

@@ -56,6 +56,13 @@ bool ProxyHost::create_process() {
       create_gate({.state_machine = &state_machine}, make_founders(replica_count));
   core_.emplace(identity, options_, protocol_options_, state_machine, sender, rpc_client_,
                 *runner_factory_, read_clock());
+  membership_selector_.emplace(
+      get_membership(),
+      [this] {
+        const ProxyStatus status = core_->get_status();
+        return ProxyMembershipSelector::ProxyLog{parse_log_id(status.log_id), status.is_ready};
+      },
+      std::bind_front(&ProxyHost::adopt_membership, this));
   return true;
 }
 
@@ -69,7 +76,7 @@ void ProxyHost::destroy_process() {
     close_connection(*connection);
 }
 
-void ProxyHost::handle_membership(const Membership& membership) {
+void ProxyHost::adopt_membership(const Membership& membership) {
   set_membership(membership);
   // The workload uses every command.
   Membership unrestricted = membership;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "ledger/ledger.h"
+#include "protocol/membership/proxy_membership_selector.h"
 #include "proxy/proxy_core.h"
 #include "simulation/host.h"
 
@@ -59,7 +60,8 @@ class ProxyHost final : public Host {
  private:
   bool create_process() override;
   void destroy_process() override;
-  void handle_membership(const Membership& membership) override;
+  MembershipFollower* get_membership_follower() override { return &*membership_selector_; }
+  void adopt_membership(const Membership& membership);
   void handle_message(PeerId source, ByteView message) override;
   MonotonicTime poll_process() override;
 
@@ -77,6 +79,7 @@ class ProxyHost final : public Host {
   std::optional<uint32_t> replica_count_override_;
   const StateMachine* state_machine_override_ = nullptr;
   std::optional<ProxyCore> core_;
+  std::optional<ProxyMembershipSelector> membership_selector_;
   std::vector<std::shared_ptr<Connection>> unaccepted_connections_;
   std::map<ConnectionId, std::shared_ptr<Connection>> connections_;
   bool has_client_activity_ = false;

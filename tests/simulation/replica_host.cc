@@ -130,7 +130,7 @@ std::optional<Membership> ReplicaHost::load_membership() {
   if (is_retired_) return std::nullopt;
   const auto stored = read_membership(disk_, kDataDirectory);
   if (!stored) return std::nullopt;
-  if (*stored) return *stored;
+  if (*stored) return (*stored)->find_member(get_name()) ? *stored : std::nullopt;
   // A founder may get no answer, and then assumes generation 0.
   const Membership& discovered = environment_.membership;
   if (get_index() < replica_count_ &&
@@ -146,10 +146,6 @@ void ReplicaHost::publish_membership(const Membership& membership) {
   set_membership(membership);
   if (!is_crashing() && membership.supersedes(environment_.membership))
     environment_.membership = membership;
-}
-
-void ReplicaHost::handle_membership(const Membership& membership) {
-  node_->get_generations().offer_membership(membership);
 }
 
 void ReplicaHost::destroy_process() {
@@ -295,9 +291,13 @@ bool ReplicaHost::propose_seal(const Membership& next) {
   return get_node() && node_->get_generations().propose_seal(read_clock(), next).is_ok();
 }
 
-void ReplicaHost::force_membership(const Membership& membership) {
+bool ReplicaHost::force_membership(const Membership& membership,
+                                   const std::optional<LossPlan>& plan) {
+  world_.trace("{} is forced into generation {}", get_name(), membership.get_generation());
+  is_confirmed_by_operator_ |= plan.has_value();
   request_poll();
-  if (get_node()) handle_membership(membership);
+  return get_node() &&
+         node_->get_generations().force_membership(read_clock(), membership, plan).is_ok();
 }
 
 std::optional<EntryTokens> ReplicaHost::issue_tokens() {

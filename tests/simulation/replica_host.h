@@ -45,7 +45,7 @@ class ReplicaHost final : public Host {
   bool accept_loss(const LossPlan& plan);
   bool confirm_disk();
   bool propose_seal(const Membership& next);
-  void force_membership(const Membership& membership);
+  bool force_membership(const Membership& membership, const std::optional<LossPlan>& plan = {});
   std::optional<EntryTokens> issue_tokens();
 
   // Each of these ends the process, if it runs.
@@ -109,7 +109,9 @@ class ReplicaHost final : public Host {
 
   bool create_process() override;
   void destroy_process() override;
-  void handle_membership(const Membership& membership) override;
+  MembershipFollower* get_membership_follower() override {
+    return node_ ? &node_->get_generations() : nullptr;
+  }
   void publish_membership(const Membership& membership);
   // Returns nothing while the replica is not a member.
   std::optional<Membership> load_membership();

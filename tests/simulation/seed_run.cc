@@ -8,6 +8,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/history_damage_counter.h"
 #include "simulation/lasting_faults.h"
+#include "simulation/lineage_faults.h"
 #include "simulation/read_barrier_checker.h"
 #include "simulation/voters.h"
 
@@ -418,6 +419,7 @@ void lose_region(Cluster& cluster, Workload& workload, MembershipOperator& membe
                                       get_mask(standby[2]));
   workload.require_progress(10);
   workload.stop();
+  if (world.get_random().draw_chance(0.3)) interrupt_takeover(cluster, standby);
   if (!membership_operator.force_voters(standby)) world.report_violation("accept-loss was refused");
   world.run_for(world.get_random().draw_log_uniform(10us, 200ms));
   cluster.heal();
@@ -468,6 +470,14 @@ SeedResult run_membership_changes(World& world, ClusterOptions options, bool has
   std::optional<ReadBarrierChecker> read_barrier_checker;
   if (!world.get_violation())
     run_fault_phases(cluster, workload, later_faults, disk_operator, read_barrier_checker);
+  if (!world.get_violation() && cluster.get_membership().get_voter_count() > 1 &&
+      !faults.has_damaged_files() && !later_faults.has_damaged_files() && random.draw_chance(0.6)) {
+    read_barrier_checker->stop();
+    workload.stop();
+    if (cluster.wait_for_convergence()) cluster.verify_history();
+    (random.draw_chance(0.6) ? renew_after_changes : accept_loss_during_change)(
+        cluster, workload, membership_operator);
+  }
   return finish_run(cluster, workload, {&faults, &later_faults}, damage_counter);
 }
 

@@ -38,7 +38,14 @@ void ViewChange::start_with_own_log() {
   CIDREL_ASSERT(
       context_.get_leader() == context_.self && (metadata.view == View{} || !is_in_epoch()),
       "view {}, last normal view {}", metadata.view, metadata.last_normal_view);
-  stage_own_entries(context_, context_.log.get_last_index());
+  // A seal of the replaced epoch stays without effect, but no leader has executed what follows it.
+  const ReplicaLog& log = context_.log;
+  LogIndex end_index = log.get_commit_point();
+  while (end_index < log.get_last_index() &&
+         !seals_generation(log.get_point(end_index).key, log.get_point(end_index + 1).key.view)) {
+    ++end_index;
+  }
+  stage_own_entries(context_, end_index);
   // Founders follow the first view without installing it, and so assume the super-quorum.
   install_view(context_, 0);
   barrier_ = context_.wal.get_last_sequence();

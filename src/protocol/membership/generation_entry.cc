@@ -2,16 +2,34 @@
 
 #include "base/coverage.h"
 #include "protocol/log/metadata_store.h"
+#include "protocol/membership/replica_membership_selector.h"
 
 namespace cidrel {
 
-bool holds_seal(const Membership& membership, const LogLineage& lineage, LogIndex commit_point,
+bool holds_seal(const Membership& membership, const LogLineage& lineage, const ReplicaLog& log,
                 View commit_view) {
-  return commit_point >= membership.seal.index &&
+  const LogIndex commit_point = log.get_commit_point();
+  return commit_point >= membership.seal.index && !contradicts_seal(membership, log, commit_view) &&
          get_epoch(commit_view) == get_epoch(membership.first_view) &&
          !membership.log_ids.empty() &&
          (lineage.id == membership.log_ids.front() ||
           lineage.replaces_log(membership.log_ids.front()));
+}
+
+void rewind_view(RestoredReplica& replica) {
+  if (replica.open_log->get_last_index() != LogIndex{}) {
+    replica.metadata.view =
+        std::max(replica.commit_view, make_first_view(get_epoch(replica.metadata.view), 0));
+    return;
+  }
+  replica.metadata = {};
+  replica.commit_view = {};
+  replica.lineage = LogLineage{};
+}
+
+EntryTokens get_entry_tokens(const Membership& membership, const Member& voter) {
+  if (voter.tokens.disk_id != 0 || membership.seal.index == LogIndex{}) return voter.tokens;
+  return {membership.seal.hash.low | 1, membership.seal.hash.high | 1};
 }
 
 MemberRole GenerationEntry::assume_role(const Parameters& parameters) {
@@ -25,7 +43,8 @@ MemberRole GenerationEntry::assume_role(const Parameters& parameters) {
 
   // With another disk, it may have voted in this generation, and then recovered in an earlier one.
   // After an accepted loss, the log may lack the seal.
-  const EntryTokens sealed_tokens = index ? membership_.voters[*index].tokens : EntryTokens{};
+  const EntryTokens sealed_tokens =
+      index ? get_entry_tokens(membership_, membership_.voters[*index]) : EntryTokens{};
   if (index && (sealed_tokens.disk_id == 0 || sealed_tokens.disk_id != parameters.tokens.disk_id ||
                 membership_.epoch > get_epoch(membership_.first_view))) {
     CIDREL_PROBE("membership.entered_incomplete");
@@ -35,8 +54,8 @@ MemberRole GenerationEntry::assume_role(const Parameters& parameters) {
   leave_previous_generation(DiskState::kLearner);
   if (!index) return MemberRole::kLearner;
   if (get_epoch(metadata_.view) != membership_.epoch ||
-      !holds_seal(membership_, replica_.lineage.value_or(LogLineage{}),
-                  open_log().get_commit_point(), replica_.commit_view)) {
+      !holds_seal(membership_, replica_.lineage.value_or(LogLineage{}), open_log(),
+                  replica_.commit_view)) {
     CIDREL_PROBE("membership.voter_lacks_seal");
     return MemberRole::kPendingVoter;
   }
@@ -57,7 +76,9 @@ MemberRole GenerationEntry::assume_role(const Parameters& parameters) {
 }
 
 bool GenerationEntry::has_entered() const {
+  // An abandoned epoch may have had a generation of the same number.
   if (metadata_.disk_state == DiskState::kLearner ||
+      get_epoch(metadata_.view) < get_epoch(membership_.first_view) ||
       get_generation(metadata_.view) != membership_.get_generation()) {
     return false;
   }

@@ -45,8 +45,14 @@ class GenerationEntry {
   WriteAheadLog& wal_;
 };
 
-// Whether a log of `lineage` whose `commit_point` was committed in `commit_view` has the seal.
-bool holds_seal(const Membership& membership, const LogLineage& lineage, LogIndex commit_point,
+// Returns `replica` to the last view that its committed entries need. It has acted in no later one,
+// or else it has no entry, and becomes an empty disk.
+void rewind_view(RestoredReplica& replica);
+// Whether `log`, of `lineage`, has the seal among the entries that it committed in `commit_view`.
+bool holds_seal(const Membership& membership, const LogLineage& lineage, const ReplicaLog& log,
                 View commit_view);
+// Returns the tokens with which `voter` enters `membership`. Where it issued none, the seal's hash
+// stands in, so that the voter can take them over later.
+EntryTokens get_entry_tokens(const Membership& membership, const Member& voter);
 
 }  // namespace cidrel

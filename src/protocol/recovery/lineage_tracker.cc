@@ -175,8 +175,8 @@ std::optional<LineageTracker::MajorityLog> LineageTracker::find_majority_log() c
     const PeerLog& peer = peer_logs_[replica];
     // A pending renewal serves nothing, and its replicas may yet join this replica's log.
     if (peer.lineage.id == own_id || peer.lineage.is_renewal_pending()) return;
-    const bool is_successor = peer.lineage.is_established &&
-                              discards_own_log(peer.lineage, peer.view) && !is_served(own_id);
+    const bool is_successor =
+        peer.lineage.is_established && discards_own_log(peer.lineage, peer.view);
     const std::pair rank(is_served(peer.lineage.id), peer.view);
     if ((rank.first || is_successor) &&
         (!majority || rank > std::pair(is_served(majority->lineage.id), majority->view))) {

@@ -37,8 +37,8 @@ class LineageTracker {
   // For a newly formatted replica: among logs with its origin, takes the ID of the majority, or
   // else of a founded peer, or else the lowest one. Returns whether its ID has changed.
   bool update_bootstrap_id(const std::optional<MajorityLog>& majority);
-  // Returns another log that a majority serves. Unless a majority serves this replica's log, one
-  // peer's word that an established log has replaced it is enough.
+  // Returns another log that a majority serves. One peer's word that an established log has
+  // replaced this replica's is enough, whatever majority that still has.
   std::optional<MajorityLog> find_majority_log() const;
   // Returns the renewal of this replica's log to join: a confirmed one, or else the one that the
   // highest view has proposed, or else the lowest. A pending renewal ends instead if a majority

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/replica_names.h"
+#include "protocol/types/generation.h"
 
 namespace cidrel {
 
@@ -78,7 +79,12 @@ LogInstaller::Progress Recovery::poll() {
     return LogInstaller::Progress::kFetching;
   }
   if (progress == LogInstaller::Progress::kStaged) {
-    if (!is_view_start_known(context_)) return LogInstaller::Progress::kFetching;
+    // The lost disk may have voted in the generation that a seal begins. A complete disk enters
+    // that generation with its vote; see Replica::get_entry_evidence().
+    if (!is_view_start_known(context_) ||
+        seals_generation(context_.log.get_last_staged_point().key, context_.get_view())) {
+      return LogInstaller::Progress::kFetching;
+    }
     install_view(context_, installer_->get_designated_quorum());
   }
   return progress;

@@ -22,10 +22,11 @@ constexpr View make_first_view(uint64_t epoch, uint32_t generation) {
 // A seal is recognized by its key, which outlives its payload.
 inline constexpr uint64_t kSealIncarnation = UINT64_MAX;
 
-// Whether the entry with `key` ends the generation of `view`.
+// Whether the entry with `key` ends the generation of `view`. An accepted loss voids a seal, whose
+// tokens may name the lost disks.
 constexpr bool seals_generation(const OrderKey& key, View view) {
   return key.batch_id.proxy_incarnation == kSealIncarnation &&
-         get_generation(key.view) == get_generation(view);
+         key.view.value >> kGenerationShift == view.value >> kGenerationShift;
 }
 
 }  // namespace cidrel

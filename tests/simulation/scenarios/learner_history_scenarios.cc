@@ -110,7 +110,7 @@ TEST_P(LearnerHistoryScenario, LearnerStopsAndKeepsALogThatTheVotersDoNotContinu
   for (const HostIndex host : {0U, 1U, 2U}) {
     get_replica(host).start();
     world_.run_for(1ms);
-    get_replica(host).get_node()->get_generations().offer_membership(membership);
+    get_replica(host).get_node()->get_generations().handle_announcement({membership});
   }
   world_.run_for(600ms);
   cluster_->exclude_attempts(0, cluster_->get_history().size());

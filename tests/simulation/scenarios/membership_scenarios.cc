@@ -1,42 +1,10 @@
 // Changes of the members and the versions. Replicas 0 to 2 found the cluster.
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/membership/membership_change.h"
-#include "simulation/membership_operator.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/membership_scenario.h"
 
 namespace cidrel::simulation {
 namespace {
-
-class MembershipScenario : public Scenario {
- protected:
-  void start_with_learners(uint32_t learner_count) {
-    options_.replica_count = 3;
-    options_.spare_replica_count = learner_count;
-    start_cluster();
-    operator_.emplace(*cluster_);
-    commit_credits(0, "account", 3);
-    for (HostIndex host = 3; host < 3 + learner_count; ++host)
-      commit_change(*operator_->plan_addition(get_replica(host)));
-    wait_for_convergence();
-  }
-
-  void commit_change(const Membership& next) {
-    wait_until("the leader to accept the seal", [&] { return operator_->propose_change(next); });
-    wait_for_leader_after(next.first_view);
-  }
-
-  uint32_t get_generation_of(HostIndex host) {
-    return get_generation(get_replica(host).get_status().view);
-  }
-
-  void wait_for_state(HostIndex host, ReplicaState state) {
-    wait_until("a state", [&] { return get_replica(host).get_status().state == state; });
-  }
-
-  std::optional<MembershipOperator> operator_;
-};
 
 INSTANTIATE_TEST_SUITE_P(, MembershipScenario, testing::Values(1, 2, 3),
                          testing::PrintToStringParamName());
@@ -197,7 +165,7 @@ TEST_P(MembershipScenario, DirectoryOfARemovedMemberDoesNotJoinUnderTheSameName)
   EXPECT_EQ(get_replica(3).get_status().commit_position, Position{6});
 }
 
-TEST_P(MembershipScenario, KnownIssueRemovedFounderKeepsAProxyFromTheVoters) {
+TEST_P(MembershipScenario, RemovedFounderDoesNotKeepAProxyFromTheVoters) {
   start_with_learners(3);
   commit_change(*operator_->plan_voters({3, 4, 5}));
   wait_for_convergence();
@@ -216,10 +184,7 @@ TEST_P(MembershipScenario, KnownIssueRemovedFounderKeepsAProxyFromTheVoters) {
   cluster_->get_proxy(0).start();
   world_.run_for(5s);
   const uint32_t generation = cluster_->get_membership().get_generation();
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(cluster_->get_proxy(0).get_membership().get_generation(), generation),
-      "generation");
-  get_replica(0).crash();
+  EXPECT_EQ(cluster_->get_proxy(0).get_membership().get_generation(), generation);
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 3);
 }
 

@@ -21,7 +21,9 @@ struct TestNode : MessageSender {
               list_cluster_settings({{"replica-0"}}),
               [](PeerId) { return "127.0.0.1:1"; },
               "",
-              [this](const Membership& offer) { offered_versions.push_back(offer.versions); }},
+              [this](const MembershipReport& offer) {
+                offered_versions.push_back(offer.membership.versions);
+              }},
              *this) {}
   void send(PeerId, ByteView message) override { sent_messages.emplace_back(message); }
   void multicast(ReplicaMask, ByteView message) override { sent_messages.emplace_back(message); }

@@ -1,0 +1,83 @@
+#include "protocol/membership/proxy_membership_selector.h"
+
+#include <utility>
+
+#include "base/coverage.h"
+#include "protocol/membership/membership_relation.h"
+
+namespace cidrel {
+
+bool ProxyMembershipSelector::update_log_id() {
+  const ProxyLog log = get_proxy_log_();
+  if (std::exchange(selected_id_, log.id) != log.id) {
+    log_id_ = log.id;
+    replaced_ids_.erase(log.id);
+  }
+  return log.is_ready;
+}
+
+ReportedLog ProxyMembershipSelector::describe_log() {
+  const bool is_ready = update_log_id();
+  return {.is_serving = is_ready && discovered_log_id_ == log_id_};
+}
+
+bool ProxyMembershipSelector::continues_log(const MembershipReport& report) const {
+  const Membership& membership = report.membership;
+  if (!membership.supersedes(membership_) || is_provisional(membership)) return false;
+  const LogId sender_id = report.log.lineage.get_stable_id();
+  if (log_id_ == LogId{}) {
+    return report.log.is_serving || sender_id == LogId{} ||
+           membership.is_same_generation(membership_);
+  }
+  if (sender_id != LogId{}) return sender_id == log_id_;
+  return membership.is_same_generation(membership_) || descends_from_log(membership, log_id_);
+}
+
+void ProxyMembershipSelector::record_log(const ReportedLog& log) {
+  if (!log.is_serving) return;
+  log_id_ = log.lineage.id;
+  replaced_ids_.insert(log.lineage.replaced_ids.begin(), log.lineage.replaced_ids.end());
+}
+
+bool ProxyMembershipSelector::handle_announcement(const MembershipReport& report) {
+  update_log_id();
+  if (!continues_log(report)) return false;
+  record_log(report.log);
+  adopt_membership_(report.membership);
+  return true;
+}
+
+void ProxyMembershipSelector::handle_discovery(std::vector<MembershipReport> reports) {
+  const bool is_ready = update_log_id();
+  if (is_ready) discovered_log_id_ = log_id_;
+  for (const MembershipReport& report : reports) {
+    if (report.log.lineage.id == log_id_) record_log(report.log);
+  }
+  std::erase_if(reports, [&](const MembershipReport& report) {
+    return replaced_ids_.contains(report.log.lineage.get_stable_id());
+  });
+  const MembershipReport* current = choose_current_report(reports);
+  if (current == nullptr) return;
+  const Membership& membership = current->membership;
+  const LogLineage& lineage = current->log.lineage;
+  // The file does not tell the founders from the replicas that follow them.
+  const bool corrects_founders = membership_.get_generation() == 0 && selected_id_ == LogId{} &&
+                                 membership.get_voter_count() < membership_.get_voter_count();
+
+  if (current->log.is_serving && lineage.id != log_id_ &&
+      (lineage.replaces_log(log_id_) || !(is_ready || is_log_served(reports, log_id_)))) {
+    record_log(current->log);
+    if (can_exchange_messages(membership, membership_) && !corrects_founders) return;
+    CIDREL_PROBE("membership.proxy_followed_serving_log");
+    return adopt_membership_(membership);
+  }
+  if (corrects_founders ||
+      (log_id_ == LogId{} && membership.supersedes(membership_) && !is_provisional(membership))) {
+    return adopt_membership_(membership);
+  }
+  for (const MembershipReport& report : reports) {
+    if (log_id_ != LogId{} && continues_log(report)) adopt_membership_(report.membership);
+  }
+}
+
+}  // namespace cidrel

@@ -1,0 +1,249 @@
+#include "protocol/membership/replica_membership_selector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+#include "protocol/membership/membership_relation.h"
+
+namespace cidrel {
+namespace {
+
+using Action = MembershipDecision::Action;
+using Reports = std::span<const MembershipReport>;
+
+// It outlasts a view change, and an accept-loss that reaches the replicas one after the other.
+constexpr Duration kOutageTimeout = 10s;
+
+bool holds_point(const ReplicaLog& log, const LogPoint& point) {
+  return point.index >= log.get_base_index() && point.index <= log.get_last_index() &&
+         log.get_point(point.index) == point;
+}
+
+// For a reporter that does not say that it has the same log.
+bool precedes_branch(const LocalMember& own, const Membership& membership) {
+  const RenewalPoint* point = own.lineage.find_renewal_point(membership.log_ids.front());
+  return membership.get_generation() <= get_generation(point != nullptr ? point->view : own.view) ||
+         holds_point(own.log, membership.seal);
+}
+
+// All voters of a generation may be snapshots. They then renew their log, although a learner knows
+// a later generation of the same voters.
+bool may_be_abandoned(const LocalMember& own, const MembershipReport& report) {
+  return (is_copied_disk(own.disk_state) || own.lineage.is_renewal_pending()) &&
+         !report.log.is_serving && !report.log.name.empty() &&
+         !report.membership.find_voter_index(report.log.name) &&
+         report.membership.list_voter_slots() == own.membership.list_voter_slots();
+}
+
+bool belongs_to_log(const LocalMember& own, LogId own_id, const MembershipReport& report) {
+  const Membership& membership = report.membership;
+  const LogId sender_id = report.log.lineage.get_stable_id();
+  const bool is_same_log = sender_id == own_id || report.log.lineage.id == own.lineage.id;
+  const uint64_t own_epoch = get_epoch(own.view);
+  if (membership.epoch > own_epoch) return false;
+  if (membership.is_same_generation(own.membership))
+    return is_same_log || sender_id == LogId{} || own.disk_state == DiskState::kNewlyFormatted;
+  // The member has entered that generation, and lost its file.
+  const bool has_entered = membership.get_generation() == get_generation(own.view);
+  if (is_provisional(membership) || membership.epoch < own_epoch) return is_same_log && has_entered;
+  if (membership.log_ids.empty() || may_be_abandoned(own, report)) return false;
+  if (is_forced(membership)) {
+    return is_same_log || (sender_id == LogId{} && has_entered &&
+                           std::ranges::any_of(membership.log_ids, [&](LogId id) {
+                             return own.lineage.replaces_log(id);
+                           }));
+  }
+  const LogId sealed_id = membership.log_ids.front();
+  if (sealed_id != own_id &&
+      !(own.lineage.replaces_log(sealed_id) && (is_same_log || precedes_branch(own, membership)))) {
+    return false;
+  }
+  return !contradicts_seal(membership, own.log, own.commit_view);
+}
+
+bool is_loss_successor(const LocalMember& own, LogId own_id, const MembershipReport& report) {
+  const Membership& membership = report.membership;
+  const LogLineage& lineage = report.log.lineage;
+  if (membership.epoch <= get_epoch(own.view) || is_provisional(membership)) return false;
+  if (lineage.replaces_log(own_id)) return true;
+  // The reporter has yet to join that log, or does not name its own.
+  return (lineage.id == LogId{} || lineage.id == own_id) &&
+         !membership.is_same_generation(own.membership) && descends_from_log(membership, own_id);
+}
+
+// A majority may have confirmed a renewal without this member's knowledge.
+LogId find_own_log_id(const LogLineage& lineage, Reports reports) {
+  const bool is_confirmed = std::ranges::any_of(reports, [&](const MembershipReport& report) {
+    return report.log.lineage.get_stable_id() == lineage.id;
+  });
+  return is_confirmed ? lineage.id : lineage.get_stable_id();
+}
+
+std::optional<MembershipDecision> find_continuation(const LocalMember& own, LogId own_id,
+                                                    Reports reports) {
+  std::optional<MembershipDecision> decision;
+  for (const MembershipReport& report : reports) {
+    const bool is_successor = is_loss_successor(own, own_id, report);
+    // The member may have stored that Membership, and crashed before it joined the log.
+    const bool is_unfinished =
+        is_successor && !decision && report.membership.is_same_generation(own.membership) &&
+        own.disk_state != DiskState::kLearner && report.log.lineage.replaces_log(own_id) &&
+        !own.membership.supersedes(report.membership);
+    const Membership& newest = decision ? decision->report.membership : own.membership;
+    if (is_unfinished || (report.membership.supersedes(newest) &&
+                          (is_successor || belongs_to_log(own, own_id, report)))) {
+      decision = {is_successor ? Action::kJoinSuccessor : Action::kAdopt, report};
+    }
+  }
+  return decision;
+}
+
+// Only a rollback of most disks gives one LogId two histories. Neither may go on under that ID.
+std::optional<MembershipDecision> find_forked_log(const LocalMember& own, Reports reports) {
+  for (const MembershipReport& report : reports) {
+    const Membership& membership = report.membership;
+    if (!membership.supersedes(own.membership) || is_forced(membership) ||
+        membership.log_ids.empty() || membership.log_ids.front() != own.lineage.id ||
+        report.log.lineage.id != own.lineage.id ||
+        !contradicts_seal(membership, own.log, own.commit_view)) {
+      continue;
+    }
+    return MembershipDecision{
+        Action::kStop, report,
+        fmt::format("{} has a seal at index {} that this replica's committed entries of the same "
+                    "log_id contradict, so some replicas were started from old disks",
+                    report.log.name, membership.seal.index)};
+  }
+  return std::nullopt;
+}
+
+bool has_unrenewed_writes(const LocalMember& own, const RenewalPoint& point) {
+  if (LogLineage{.renewal_point = point}.is_past_renewal(
+          std::max(own.last_normal_view, own.commit_view), own.log.get_commit_point())) {
+    return true;
+  }
+  // A voter's stored commit point trails the replies. A learner compares hashes when it follows.
+  return point.is_from_copies && own.disk_state != DiskState::kLearner &&
+         !point.covers_log(own.log.get_point(own.log.get_last_index()));
+}
+
+// Whether the member's own generation exists only on its disk.
+bool may_rewind(const LocalMember& own, const Membership& served) {
+  const bool is_abandoned =
+      is_provisional(own.membership) || get_generation(own.view) > own.membership.get_generation();
+  return is_abandoned && own.disk_state == DiskState::kIncomplete &&
+         get_epoch(own.view) == served.epoch &&
+         get_generation(own.commit_view) <= served.get_generation();
+}
+
+}  // namespace
+
+bool contradicts_seal(const Membership& membership, const ReplicaLog& log, View commit_view) {
+  const LogPoint& seal = membership.seal;
+  if (get_epoch(commit_view) != get_epoch(membership.first_view)) return false;
+  const LogPoint committed = log.get_point(log.get_commit_point());
+  if (committed.index < seal.index) return committed.key >= seal.key;
+  // Only a later generation commits after a seal.
+  return seal.index >= log.get_base_index() ? log.get_point(seal.index) != seal
+                                            : committed.key.view < membership.first_view;
+}
+
+bool LocalMember::is_blank() const {
+  return is_empty &&
+         (lineage.id == LogId{} || disk_state == DiskState::kIncomplete ||
+          disk_state == DiskState::kLearner || disk_state == DiskState::kNewlyFormatted);
+}
+
+bool ReplicaMembershipSelector::accepts_announcement(const LocalMember& own,
+                                                     const MembershipReport& report) {
+  if (!report.membership.supersedes(own.membership)) return false;
+  if (own.lineage.id == LogId{} || own.disk_state == DiskState::kNewlyFormatted) {
+    const bool is_trusted = report.log.is_serving || report.log.lineage.id == LogId{};
+    if ((own.is_empty || own.lineage.id == LogId{}) && is_trusted &&
+        report.membership.epoch >= get_epoch(own.view)) {
+      return true;
+    }
+  }
+  return own.lineage.id != LogId{} &&
+         !(own.lineage.is_renewal_pending() && own.lineage.renewal_point) &&
+         belongs_to_log(own, own.lineage.get_stable_id(), report);
+}
+
+std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
+    MonotonicTime now, const LocalMember& own, Reports reports) {
+  const MembershipReport* current = choose_current_report(reports);
+  if (current == nullptr) return std::nullopt;
+  const Membership& membership = current->membership;
+  if (own.is_blank() || own.lineage.id == LogId{}) {
+    if (membership.supersedes(own.membership) && membership.epoch >= get_epoch(own.view))
+      return MembershipDecision{Action::kAdopt, *current};
+    const bool is_misled = !can_exchange_messages(membership, own.membership) ||
+                           own.membership.epoch > membership.epoch ||
+                           get_generation(own.view) > membership.get_generation();
+    // The reporter may have served until a moment ago, in the generation before this member's.
+    const bool is_outdated = get_reported_log_id({own.membership}) == current->log.lineage.id &&
+                             !is_provisional(own.membership);
+    if (!own.is_blank() || !current->log.is_serving || !is_misled || is_outdated)
+      return std::nullopt;
+    return MembershipDecision{Action::kRewind, *current};
+  }
+
+  const LogId own_id = find_own_log_id(own.lineage, reports);
+  if (is_log_served(reports, own_id)) serving_time_ = now;
+  const MonotonicTime predecessor_time = std::exchange(predecessor_time_, kNever);
+  if (auto decision = find_continuation(own, own_id, reports)) return decision;
+  if (auto decision = find_forked_log(own, reports)) return decision;
+  if (!current->log.is_serving) return std::nullopt;
+  const LogId serving_id = current->log.lineage.id;
+  if (serving_id == own_id) {
+    if (!may_rewind(own, membership)) return std::nullopt;
+    return MembershipDecision{Action::kRewind, *current};
+  }
+  // LineageTracker and Learner decide within a generation.
+  if (now - kOutageTimeout < serving_time_ || can_exchange_messages(membership, own.membership))
+    return std::nullopt;
+  if (own.lineage.replaces_log(serving_id)) predecessor_time_ = std::min(predecessor_time, now);
+  return evaluate_serving_log(now, own, *current, reports);
+}
+
+std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_serving_log(
+    MonotonicTime now, const LocalMember& own, const MembershipReport& serving, Reports reports) {
+  const LogLineage& lineage = serving.log.lineage;
+  const auto stop_member = [&](std::string_view origin) {
+    CIDREL_PROBE("membership.foreign_generation_stopped");
+    return MembershipDecision{
+        Action::kStop, serving,
+        fmt::format("this replica holds log_id {:?} through index {} in generation {}, but a "
+                    "majority serves log_id {:?} in generation {}, which {}",
+                    format_log_id(own.lineage.id), own.log.get_last_index(),
+                    own.membership.get_generation(), format_log_id(lineage.id),
+                    serving.membership.get_generation(), origin)};
+  };
+  if (own.is_empty && get_epoch(own.view) == 0) return MembershipDecision{Action::kRewind, serving};
+  const LogId own_id = own.lineage.get_stable_id();
+  if (lineage.replaces_log(own_id) && serving.membership.epoch == get_epoch(own.view)) {
+    const RenewalPoint* point = lineage.find_renewal_point(own_id);
+    if (point != nullptr && get_generation(point->view) >= own.membership.get_generation() &&
+        !has_unrenewed_writes(own, *point)) {
+      if (!serving.membership.supersedes(own.membership)) return std::nullopt;
+      return MembershipDecision{Action::kJoinRenewal, serving};
+    }
+    return stop_member(
+        "resumed from older copies, so this replica may have the only copy of acknowledged writes");
+  }
+  if (own.lineage.replaces_log(lineage.id) &&
+      ((own.lineage.is_established && !own.lineage.is_renewed) ||
+       now - kOutageTimeout < predecessor_time_)) {
+    return std::nullopt;
+  }
+  const auto voter_count = std::ranges::count_if(own.membership.voters, [&](const Member& voter) {
+    return std::ranges::any_of(reports, [&](const MembershipReport& report) {
+      return report.log.name == voter.name && report.log.lineage.id == lineage.id;
+    });
+  });
+  if (2 * voter_count < std::ssize(own.membership.voters)) return std::nullopt;
+  return stop_member("comes from another format, restore, copy or accept-loss");
+}
+
+}  // namespace cidrel

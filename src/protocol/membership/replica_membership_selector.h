@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/time.h"
+#include "protocol/log/replica_log.h"
+#include "protocol/types/disk_state.h"
+#include "protocol/types/membership_report.h"
+
+namespace cidrel {
+
+// What a member knows about itself when it judges a report.
+struct LocalMember {
+  const Membership& membership;
+  const LogLineage& lineage;
+  const ReplicaLog& log;
+  View view;
+  View last_normal_view;
+  View commit_view;
+  DiskState disk_state = DiskState::kIncomplete;
+  bool is_empty = false;  // It has neither an entry nor a transferred checkpoint.
+
+  // Whether its LogId, if any, binds it to nothing.
+  bool is_blank() const;
+};
+
+struct MembershipDecision {
+  enum class Action : uint8_t {
+    kAdopt,          // A later Membership of the member's log.
+    kJoinSuccessor,  // An accepted loss has replaced that log.
+    kJoinRenewal,    // Copies of the disks continue that log, and lack nothing of this one.
+    kRewind,         // It has taken no part in its generation, which the serving log lacks.
+    kStop,           // Another log serves in place of its own.
+  };
+
+  Action action = Action::kAdopt;
+  MembershipReport report;
+  std::string reason;  // For kStop.
+};
+
+// Decides what a member does about other nodes' Memberships (journal/membership-lineage.md).
+//
+// Anyone with the key can announce, such as a copy of the cluster that still has the learners'
+// addresses. So an announcement only moves a member forward within its log. It leaves that log
+// only for what a discovery finds at the addresses that it has itself.
+class ReplicaMembershipSelector {
+ public:
+  static bool accepts_announcement(const LocalMember& own, const MembershipReport& report);
+  // `reports` are the answers to a discovery, and the member's own report from its start.
+  std::optional<MembershipDecision> evaluate_discovery(MonotonicTime now, const LocalMember& own,
+                                                       std::span<const MembershipReport> reports);
+
+ private:
+  std::optional<MembershipDecision> evaluate_serving_log(MonotonicTime now, const LocalMember& own,
+                                                         const MembershipReport& serving,
+                                                         std::span<const MembershipReport> reports);
+
+  MonotonicTime serving_time_ = MonotonicTime::min();  // When its own log was last found serving.
+  MonotonicTime predecessor_time_ = kNever;  // Since when a log that its own replaces has served.
+};
+
+// Whether the entries that `log` has committed in `commit_view` rule out the seal of `membership`.
+bool contradicts_seal(const Membership& membership, const ReplicaLog& log, View commit_view);
+
+}  // namespace cidrel

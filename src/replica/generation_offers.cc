@@ -1,0 +1,110 @@
+// How GenerationManager takes a Membership from another node or from the operator.
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "protocol/membership/membership_relation.h"
+#include "replica/generation_manager.h"
+
+namespace cidrel {
+
+ReportedLog GenerationManager::describe_log() {
+  const LocalMember own = replica_->describe_member(membership_);
+  ReportedLog log{.view = own.view, .is_serving = !is_suspended() && replica_->is_log_serving()};
+  // An empty disk may have the ID that `cidrel format` drew.
+  if (!own.is_blank() || !own.lineage.replaced_ids.empty() || log.is_serving)
+    log.lineage = own.lineage;
+  return log;
+}
+
+bool GenerationManager::handle_announcement(const MembershipReport& report) {
+  if (!ReplicaMembershipSelector::accepts_announcement(replica_->describe_member(membership_),
+                                                       report)) {
+    return false;
+  }
+  offer_membership(report.membership);
+  return true;
+}
+
+void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) {
+  // The replica is between two logs, or the next poll() changes its Membership anyway.
+  if (parameters_.execution.is_discarding() || offer_) return;
+  offer_ =
+      selector_.evaluate_discovery(poll_time_, replica_->describe_member(membership_), reports);
+}
+
+void GenerationManager::offer_membership(const Membership& membership) {
+  if (membership.supersedes(offer_ ? offer_->report.membership : membership_))
+    offer_ = {MembershipDecision::Action::kAdopt, {membership}};
+}
+
+Status GenerationManager::check_forced_membership(const Membership& forced,
+                                                  const std::optional<LossPlan>& plan) const {
+  const std::string& name = parameters_.member.name;
+  const LocalMember own = replica_->describe_member(membership_);
+  CIDREL_RETURN_IF_ERROR(
+      check_version_support(forced.versions, parameters_.member.supported_versions));
+  if (parameters_.execution.is_discarding())
+    return make_error("{} is discarding its state; try again", name);
+  if (const ReplicaStatus status = replica_->get_status(); status.state == ReplicaState::kDiverged)
+    return make_error("{} has diverged: {}", name, status.reason);
+  const bool is_related = own.is_empty || own.lineage.id == LogId{} ||
+                          std::ranges::any_of(forced.log_ids, [&](LogId id) {
+                            return id == own.lineage.id || own.lineage.replaces_log(id);
+                          });
+  if (!forced.supersedes(membership_) || !is_related || !is_member_of(forced) ||
+      (plan && !replica_->is_replaced_by(*plan))) {
+    return make_error("{} has log_id {:?} in generation {}, which generation {} does not replace",
+                      name, format_log_id(own.lineage.id), membership_.get_generation(),
+                      forced.get_generation());
+  }
+  if (plan && own.disk_state != DiskState::kLearner && !is_suspended() &&
+      replica_->is_log_serving()) {
+    return make_error("{} is connected to a majority of log_id {:?}, which serves without a loss",
+                      name, format_log_id(own.lineage.id));
+  }
+  return {};
+}
+
+Status GenerationManager::force_membership(ClockReading now, const Membership& forced,
+                                           const std::optional<LossPlan>& plan) {
+  if (!forced.is_same_generation(membership_)) {
+    CIDREL_RETURN_IF_ERROR(check_forced_membership(forced, plan));
+    CIDREL_RETURN_IF_ERROR(
+        write_membership(parameters_.file_system, parameters_.directory, forced));
+    offer_ = {MembershipDecision::Action::kAdopt, {forced}};
+    CIDREL_RETURN_IF_ERROR(adopt_offer(now));
+    store_time_ = kNever;
+    is_stored_ = true;
+    build_replica(replica_->release_state(), now);
+  }
+  return plan ? replica_->accept_loss(now, *plan) : Status();
+}
+
+// Tokens that `next` has merely carried over say nothing about the disk that this voter has now.
+EntryTokens GenerationManager::find_inheritable_tokens(const Membership& next) const {
+  const std::string& name = parameters_.member.name;
+  if (!membership_.find_voter_index(name) || !next.find_voter_index(name) || is_forced(next) ||
+      get_epoch(next.first_view) != replica_->get_view_epoch() || awaits_confirmation_) {
+    return {};
+  }
+  const Member& current = *membership_.find_member(name);
+  const Member& voter = *next.find_member(name);
+  if (voter.tokens.disk_id != 0 && voter.tokens.disk_id != current.tokens.disk_id) return {};
+
+  Replica::EntryEvidence evidence = replica_->get_entry_evidence();
+  if (role_ == MemberRole::kPendingVoter || needs_rebuild_) {
+    const EntryTokens sealed = get_entry_tokens(membership_, current);
+    const auto holds_token = [&](uint64_t EntryTokens::* token) {
+      return sealed.*token != 0 && (sealed.*token == token_files_.get_tokens().*token ||
+                                    sealed.*token == inherited_tokens_.*token);
+    };
+    evidence = {holds_token(&EntryTokens::disk_id), holds_token(&EntryTokens::boot_id)};
+  }
+  if (!evidence.is_disk_continuous) return {};
+  CIDREL_PROBE("membership.tokens_inherited");
+  const EntryTokens tokens = get_entry_tokens(next, voter);
+  return {tokens.disk_id, evidence.is_confirmed ? tokens.boot_id : 0};
+}
+
+}  // namespace cidrel

@@ -1,0 +1,136 @@
+#include "simulation/lineage_faults.h"
+
+#include <algorithm>
+#include <map>
+
+#include "protocol/membership/membership_change.h"
+#include "simulation/voters.h"
+
+namespace cidrel::simulation {
+namespace {
+
+void resume_workload(Cluster& cluster, Workload& workload) {
+  cluster.exclude_attempts(0, cluster.get_history().size());
+  workload.change_namespace();
+  workload.start();
+  workload.require_progress(20);
+}
+
+// Returns the ID of a log other than `previous_id` that every proxy uses.
+LogId wait_for_new_log(Cluster& cluster, LogId previous_id) {
+  LogId id;
+  cluster.require("every proxy to follow a new log", cluster.get_world().limit_test_rate([&] {
+    id = parse_log_id(cluster.get_proxy(0).get_status().log_id);
+    return id != previous_id && std::ranges::all_of(cluster.get_proxies(), [&](const auto& proxy) {
+             const ProxyStatus status = proxy.get_status();
+             return status.is_ready && status.log_id == format_log_id(id);
+           });
+  }));
+  return id;
+}
+
+}  // namespace
+
+void renew_after_changes(Cluster& cluster, Workload& workload,
+                         MembershipOperator& membership_operator) {
+  World& world = cluster.get_world();
+  Random& random = world.get_random();
+  if (!cluster.require("settled voters",
+                       world.limit_test_rate([&] { return membership_operator.is_settled(); }))) {
+    return;
+  }
+  const Membership membership = cluster.get_membership();
+  const LogId previous_id = cluster.find_leader()->get_status().lineage.id;
+  std::map<HostIndex, DiskImage> snapshots;
+  for (ReplicaHost* voter : list_voters(cluster)) {
+    // The copy of a running replica would lack its memory tail.
+    if (cluster.get_options().replica.durability == Durability::kMemory) voter->stop_cleanly();
+    snapshots[voter->get_index()] = voter->get_disk().copy_image();
+    voter->start();
+    cluster.wait_for_convergence();
+  }
+  workload.start();
+  membership_operator.start();
+  world.run_for(random.draw_log_uniform(5ms, 300ms));
+  membership_operator.stop();
+  workload.stop();
+
+  for (ReplicaHost& replica : cluster.get_replicas()) replica.crash();
+  world.run_for(100ms);  // The last announcements are still on their way.
+  cluster.abandon_served_logs();
+  cluster.set_membership(membership);
+  for (const auto& [host, image] : snapshots) {
+    cluster.get_replica(host).restore_disk(image, RestoreEvidence::kInodeNumbers);
+    cluster.get_replica(host).start();
+  }
+  const LogId renewed_id = wait_for_new_log(cluster, previous_id);
+  resume_workload(cluster, workload);
+  for (ReplicaHost& replica : cluster.get_replicas()) {
+    world.run_for(random.draw_log_uniform(10us, 50ms));
+    replica.start();
+  }
+  world.run_for(1s);
+  workload.require_progress(20);
+  for (ReplicaHost& replica : cluster.get_replicas()) {
+    if (snapshots.contains(replica.get_index())) {
+      if (!replica.get_membership().is_same_generation(membership))
+        world.report_violation("{} has left the renewed log's generation", replica.get_name());
+    } else if (!cluster.is_member(replica)) {
+      replica.wipe_disk();
+    } else if (replica.get_status().state == ReplicaState::kDiverged) {
+      replica.wipe_disk();
+      replica.start();
+    }
+  }
+  cluster.set_membership(membership);
+  if (wait_for_new_log(cluster, previous_id) != renewed_id)
+    world.report_violation("the proxies have left the renewed log");
+}
+
+void accept_loss_during_change(Cluster& cluster, Workload& workload,
+                               MembershipOperator& membership_operator) {
+  World& world = cluster.get_world();
+  Random& random = world.get_random();
+  if (!cluster.require("settled voters",
+                       world.limit_test_rate([&] { return membership_operator.is_settled(); }))) {
+    return;
+  }
+  const Membership membership = cluster.get_membership();
+  ReplicaHost& leader = *cluster.find_leader();
+  const LogId previous_id = leader.get_status().lineage.id;
+  // The followers may store the seal, but the leader cannot commit it.
+  const RuleId rule =
+      cluster.get_network().add_rule({.types = kMessageTypes<SyncAck, ViewChangeLog>});
+  membership_operator.propose_change(*plan_version_change(membership, membership.versions));
+  world.run_for(random.draw_log_uniform(10us, 5ms));
+  uint32_t intact_count = 1;
+  for (ReplicaHost* voter : list_voters(cluster)) {
+    if (voter == &leader) continue;
+    if (intact_count < get_quorums(cluster).get_fault_limit() && random.draw_chance(0.5)) {
+      ++intact_count;
+    } else {
+      voter->wipe_disk();
+    }
+  }
+  cluster.get_network().remove_rule(rule);
+  cluster.start_all();
+  world.run_for(1s);
+  if (!cluster.accept_loss()) return world.report_violation("accept-loss was refused");
+  wait_for_new_log(cluster, previous_id);
+  resume_workload(cluster, workload);
+}
+
+void interrupt_takeover(Cluster& cluster, const std::vector<HostIndex>& standby) {
+  Random& random = cluster.get_world().get_random();
+  const Membership current = cluster.get_membership();
+  std::vector<std::string> names(standby.size());
+  std::ranges::transform(standby, names.begin(), get_host_name);
+  const Membership forced =
+      *plan_forced_voters(current, names, current.get_generation() + 1, random.draw_bits());
+  for (const HostIndex host : standby) {
+    if (random.draw_chance(0.6)) cluster.get_replica(host).force_membership(forced);
+  }
+  cluster.get_world().run_for(random.draw_log_uniform(10us, 500ms));
+}
+
+}  // namespace cidrel::simulation

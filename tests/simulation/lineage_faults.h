@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "simulation/membership_operator.h"
+#include "simulation/workload.h"
+
+// Phases in which a seal meets a change of the log. The first two need a converged cluster of at
+// least three voters, and a stopped workload.
+
+namespace cidrel::simulation {
+
+// Takes snapshots of the voters, changes the members, and resumes from the snapshots. The other
+// members then return, and must not disturb the renewed log.
+void renew_after_changes(Cluster& cluster, Workload& workload,
+                         MembershipOperator& membership_operator);
+// A majority of the voters lose their disks while a seal commits. One accept-loss must suffice.
+void accept_loss_during_change(Cluster& cluster, Workload& workload,
+                               MembershipOperator& membership_operator);
+// Some of `standby` enter a forced generation without a plan, as under release 0.4.0.
+void interrupt_takeover(Cluster& cluster, const std::vector<HostIndex>& standby);
+
+}  // namespace cidrel::simulation

@@ -1,0 +1,404 @@
+// Changes of the members that meet a renewal, an accepted loss, another log or an absent voter.
+
+#include "protocol/membership/membership_change.h"
+#include "simulation/scenarios/membership_scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class LineageScenario : public MembershipScenario {
+ protected:
+  void take_snapshots() {
+    wait_for_convergence();
+    snapshot_membership_ = cluster_->get_membership();
+    for (const HostIndex host : {0, 1, 2})
+      snapshots_[host] = get_replica(host).get_disk().copy_image();
+  }
+
+  // Starts replicas 0 to 2 from the snapshots. Each proxy keeps running.
+  void resume_from_snapshots() {
+    verifies_history_ = false;
+    for (const HostIndex host : {0, 1, 2})
+      get_replica(host).restore_disk(snapshots_[host], RestoreEvidence::kInodeNumbers);
+    cluster_->abandon_served_logs();
+    cluster_->set_membership(snapshot_membership_);
+    for (const HostIndex host : {0, 1, 2}) get_replica(host).start();
+    wait_for_new_log();
+  }
+
+  void wait_for_new_log() {
+    const std::string previous_id = cluster_->get_proxy(0).get_status().log_id;
+    wait_until("proxy 0 to follow another log", [&] {
+      const ProxyStatus status = cluster_->get_proxy(0).get_status();
+      return status.is_ready && status.log_id != previous_id;
+    });
+  }
+
+  // The balance of "account" is `balance` before a further credit.
+  void expect_undisturbed_voters(int64_t balance) {
+    const std::string log_id = cluster_->get_proxy(0).get_status().log_id;
+    const uint32_t generation = get_generation_of(0);
+    world_.run_for(3s);
+    EXPECT_EQ(get_generation_of(0), generation);
+    EXPECT_EQ(cluster_->get_proxy(0).get_status().log_id, log_id);
+    EXPECT_EQ(call_command(0, {"LEDGER.CREDIT", "last", "account", "1"}).balance, balance + 1);
+  }
+
+  void expect_stopped_replica(HostIndex host, std::string_view reason) {
+    EXPECT_EQ(get_replica(host).get_status().state, ReplicaState::kDiverged);
+    EXPECT_THAT(get_replica(host).get_status().reason, HasSubstr(reason));
+  }
+
+  void commit_version_change() {
+    commit_change(*plan_version_change(cluster_->get_membership(), Versions{}));
+  }
+
+  void replace_disks(std::initializer_list<HostIndex> hosts) {
+    for (const HostIndex host : hosts) get_replica(host).wipe_disk();
+    for (const HostIndex host : hosts) get_replica(host).start();
+    world_.run_for(1s);
+  }
+
+  Membership snapshot_membership_;
+  PerReplica<DiskImage> snapshots_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, LineageScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(LineageScenario, LearnerOfAnAbandonedGenerationStopsAndTheRenewedLogServes) {
+  start_with_learners(1);
+  take_snapshots();
+  commit_version_change();
+  commit_credits(0, "account", 2);
+  wait_for_convergence();
+  get_replica(3).crash();
+  resume_from_snapshots();
+  get_replica(3).start();
+  expect_undisturbed_voters(3);
+  expect_stopped_replica(3, "from older copies");
+  EXPECT_EQ(get_replica(3).get_status().commit_position, Position{5});
+}
+
+TEST_P(LineageScenario, SnapshotsResumeBesideARunningLearnerOfALaterGeneration) {
+  start_with_learners(1);
+  take_snapshots();
+  commit_version_change();
+  wait_for_convergence();
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+  world_.run_for(2s);
+  resume_from_snapshots();
+  expect_undisturbed_voters(3);
+}
+
+TEST_P(LineageScenario, OriginalDiskOfAnAbandonedGenerationStops) {
+  start_with_learners(0);
+  take_snapshots();
+  commit_version_change();
+  commit_credits(0, "account", 2);
+  wait_for_convergence();
+  const DiskImage original = get_replica(2).get_disk().copy_image();
+  resume_from_snapshots();
+  wait_for_convergence();
+  get_replica(2).restore_disk(original);
+  get_replica(2).start();
+  expect_undisturbed_voters(3);
+  expect_stopped_replica(2, "from older copies");
+}
+
+TEST_P(LineageScenario, StandbyOfAReplacedLogDoesNotTakeOverAgain) {
+  start_with_learners(3);
+  take_snapshots();
+  commit_change(*operator_->plan_voters({3, 4, 5}));
+  commit_credits(0, "account", 2);
+  for (const HostIndex host : {3, 4, 5}) get_replica(host).crash();
+  resume_from_snapshots();
+  commit_credits(0, "account", 10);
+  cluster_->start_all();
+  expect_undisturbed_voters(13);
+  for (const HostIndex host : {3, 4, 5}) expect_stopped_replica(host, "from older copies");
+}
+
+TEST_P(LineageScenario, RenewalDoesNotStopAServingMajority) {
+  start_with_learners(3);
+  take_snapshots();
+  commit_change(*operator_->plan_voters({3, 4, 5}));
+  wait_for_convergence();
+  get_network().isolate_hosts(get_replica_mask(3, 4, 5) | get_proxy_mask(1));
+  resume_from_snapshots();
+  commit_credits(0, "account", 10);
+  get_network().remove_all_rules();
+  expect_undisturbed_voters(13);
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "account"}).balance, 3);
+  // A proxy does not return to the replaced log during an outage of the renewed one.
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+  EXPECT_THAT(call_command(0, {"LEDGER.BALANCE", "account"}).status, HasSubstr("-TIMEOUT"));
+}
+
+TEST_P(LineageScenario, LearnerFollowsARenewalAndAChangeThatItHasMissed) {
+  start_with_learners(1);
+  take_snapshots();
+  get_replica(3).crash();
+  resume_from_snapshots();
+  commit_version_change();
+  commit_credits(0, "account", 2);
+  get_replica(3).start();
+  wait_for_convergence();
+}
+
+TEST_P(LineageScenario, EmptyDiskLeavesAnAbandonedGenerationForTheServingOne) {
+  start_with_learners(1);
+  take_snapshots();
+  commit_version_change();
+  const Membership abandoned = cluster_->get_membership();
+  get_replica(3).crash();
+  resume_from_snapshots();
+  cluster_->set_membership(abandoned);
+  get_replica(3).wipe_disk();
+  get_replica(3).start();
+  cluster_->set_membership(snapshot_membership_);
+  EXPECT_EQ(get_replica(3).get_membership().get_generation(), abandoned.get_generation());
+  wait_for_convergence();
+}
+
+TEST_P(LineageScenario, DiskOfAnUnrelatedLogWithALaterEpochStops) {
+  verifies_history_ = false;
+  start_with_learners(0);
+  replace_disks({1, 2});
+  ASSERT_TRUE(cluster_->accept_loss());
+  wait_for_convergence();
+  commit_version_change();
+  wait_for_convergence();
+  const DiskImage earlier = get_replica(2).get_disk().copy_image();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.format_disk();
+  cluster_->abandon_served_logs();
+  cluster_->set_membership(make_founders(3));
+  cluster_->start_all();
+  wait_for_new_log();
+  commit_credits(0, "account", 1);
+  get_replica(2).restore_disk(earlier);
+  get_replica(2).start();
+  expect_undisturbed_voters(1);
+  expect_stopped_replica(2, "another format");
+}
+
+// The rollback leaves no evidence, so the log keeps its ID.
+TEST_P(LineageScenario, SealThatTheCommittedEntriesContradictIsNotAdopted) {
+  options_.replica.protocol.trust_rebooted_disks = true;
+  verifies_history_ = false;
+  start_with_learners(1);
+  take_snapshots();
+  commit_version_change();
+  wait_for_convergence();
+  for (Host* host : cluster_->get_hosts()) host->crash();
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).restore_disk(snapshots_[host]);
+  cluster_->abandon_served_logs();
+  cluster_->set_membership(snapshot_membership_);
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).start();
+  cluster_->get_proxy(0).start();
+  commit_credits(0, "account", 5);
+  get_replica(3).start();
+  world_.run_for(2s);
+  for (const HostIndex host : {0, 1, 2}) {
+    EXPECT_EQ(get_generation_of(host), snapshot_membership_.get_generation());
+    expect_stopped_replica(host, "old disks");
+  }
+}
+
+class RevivedLogScenario : public LineageScenario {
+ protected:
+  // Replicas 1 and 2 serve the log that replica 0 has replaced, and are cut off from it.
+  void revive_replaced_log() {
+    options_.replica.protocol.trust_rebooted_disks = true;
+    verifies_history_ = false;
+    start_with_learners(0);
+    world_.run_for(300ms);
+    const DiskImage original = get_replica(1).get_disk().copy_image();
+    for (const HostIndex host : {1, 2}) get_replica(host).crash();
+    cluster_->get_proxy(1).crash();
+    replace_disks({1});
+    ASSERT_TRUE(cluster_->accept_loss());
+    wait_for_new_log();
+    commit_credits(0, "account", 10);
+    successor_id_ = get_replica(0).get_status().lineage.id;
+
+    get_network().isolate_hosts(get_replica_mask(0) | get_proxy_mask(0) | get_proxy_mask(2));
+    get_replica(1).restore_disk(original);
+    cluster_->reset_invariants();
+    cluster_->mark_log_unrelated(get_replica(0).get_status().lineage.replaced_ids.front());
+    cluster_->start_all();
+    commit_credits(1, "account", 2);
+    get_network().remove_all_rules();
+  }
+
+  void expect_successor_log() {
+    const auto has_joined = [&] {
+      return get_replica(1).get_status().lineage.id == successor_id_ &&
+             get_replica(2).get_status().lineage.id == successor_id_;
+    };
+    wait_until("the replaced log to stop", has_joined, 2s);
+  }
+
+  LogId successor_id_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, RevivedLogScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(RevivedLogScenario, MajorityStopsAtAHeartbeatOfItsSuccessor) {
+  revive_replaced_log();
+  get_network().add_rule({.types = 0, .drops_calls = true});  // Only heartbeats pass.
+  expect_successor_log();
+}
+
+TEST_P(RevivedLogScenario, MajorityAsksASuccessorThatSendsItNothing) {
+  revive_replaced_log();
+  get_network().drop_datagrams(get_replica_mask(0), get_replica_mask(1, 2));
+  expect_successor_log();
+}
+
+TEST_P(LineageScenario, RemovedOldVotersExitAtTheirFirstContactAndStayStopped) {
+  verifies_history_ = false;
+  start_with_learners(3);
+  const RuleId isolation =
+      get_network().isolate_hosts(get_replica_mask(0, 1, 2) | get_proxy_mask(0));
+  ASSERT_TRUE(operator_->force_voters({3, 4, 5}));
+  wait_until("the new voters to serve",
+             [&] { return cluster_->get_membership().epoch == 1 && operator_->is_settled(); });
+  for (const char* name : {"r0", "r1", "r2"})
+    commit_change(*plan_learner_removal(cluster_->get_membership(), name));
+  // The new voters have no address for a removed member.
+  get_network().drop_datagrams(get_replica_mask(3, 4, 5), get_replica_mask(0, 1, 2));
+  get_network().remove_rule(isolation);
+  world_.run_for(2s);
+  for (const HostIndex host : {0, 1, 2}) {
+    EXPECT_EQ(get_replica(host).get_node(), nullptr);
+    get_replica(host).get_disk().restart();
+    const auto stored = read_membership(get_replica(host).get_disk(), "/data");
+    EXPECT_EQ(stored->value().find_member(get_host_name(host)), nullptr);
+  }
+  wait_until("proxy 0 to follow", [&] {
+    return cluster_->get_proxy(0).get_status().log_id ==
+           format_log_id(get_replica(3).get_status().lineage.id);
+  });
+}
+
+TEST_P(LineageScenario, UnfinishedTakeoverDeposesNobody) {
+  start_with_learners(3);
+  const Membership current = cluster_->get_membership();
+  get_network().isolate_hosts(get_replica_mask(3, 4, 5));
+  commit_credits(0, "account", 2);
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+  get_network().remove_all_rules();
+  const Membership forced =
+      *plan_forced_voters(current, {"r3", "r4", "r5"}, current.get_generation() + 1, 1);
+  for (const HostIndex host : {3, 4, 5}) ASSERT_TRUE(get_replica(host).force_membership(forced));
+  wait_for_state(3, ReplicaState::kRecovering);
+  cluster_->set_membership(current);
+  cluster_->start_all();
+  wait_for_convergence();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 5);
+}
+
+TEST_P(LineageScenario, ReplicaThatRefusesATakeoverChangesNothing) {
+  start_with_learners(2);
+  const Membership current = cluster_->get_membership();
+  const Membership forced =
+      *plan_forced_voters(current, {"r0", "r3", "r4"}, current.get_generation() + 1, 1);
+  LossPlan plan{.view = make_first_view(1, forced.get_generation()), .lineage = {make_log_id(1)}};
+  EXPECT_FALSE(get_replica(3).force_membership(forced, plan));  // It replaces another log.
+  plan.lineage.add_replaced_log(get_replica(0).get_status().lineage.id);
+  EXPECT_FALSE(get_replica(0).force_membership(forced, plan));  // Its majority serves.
+  expect_undisturbed_voters(3);
+  EXPECT_EQ(get_generation_of(3), current.get_generation());
+}
+
+TEST_P(LineageScenario, AcceptedLossVoidsAPendingSeal) {
+  start_with_learners(0);
+  get_network().isolate_hosts(get_replica_mask(1, 2));
+  ASSERT_TRUE(operator_->propose_change(*plan_version_change(cluster_->get_membership(), {})));
+  world_.run_for(10ms);
+  replace_disks({1, 2});
+  get_network().remove_all_rules();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  wait_for_convergence();
+  EXPECT_EQ(get_generation_of(0), 0);
+  commit_credits(0, "account", 1);
+}
+
+class AbsentVoterScenario : public LineageScenario {
+ protected:
+  // Replica 2 must then serve with replica 0 alone.
+  void commit_changes_without_replica_2(int change_count) {
+    world_.run_for(300ms);
+    get_replica(2).crash();
+    for (int index = 0; index < change_count; ++index) commit_version_change();
+    commit_credits(0, "account", 2);
+    get_replica(1).crash();
+  }
+
+  void expect_disk_state(DiskState disk_state) {
+    get_replica(2).start();
+    world_.run_for(3s);
+    EXPECT_EQ(get_generation_of(2), get_generation_of(0));
+    EXPECT_EQ(get_replica(2).get_status().disk_state, disk_state);
+    EXPECT_EQ(cluster_->get_proxy(0).get_status().is_ready, disk_state == DiskState::kConfirmed);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, AbsentVoterScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(AbsentVoterScenario, IntactDiskKeepsItsVote) {
+  start_with_learners(0);
+  commit_changes_without_replica_2(2);
+  expect_disk_state(DiskState::kConfirmed);
+}
+
+TEST_P(AbsentVoterScenario, ReplacedDiskKeepsItsVoteDespiteTheTokensOfItsPredecessor) {
+  start_with_learners(1);
+  replace_disks({2});
+  wait_for_convergence();
+  commit_changes_without_replica_2(1);
+  expect_disk_state(DiskState::kConfirmed);
+}
+
+TEST_P(AbsentVoterScenario, RebootedDiskEntersUnconfirmed) {
+  start_with_learners(0);
+  commit_changes_without_replica_2(1);
+  get_replica(2).lose_power();
+  expect_disk_state(DiskState::kUnregistered);
+}
+
+TEST_P(AbsentVoterScenario, CopiedDiskEntersIncomplete) {
+  start_with_learners(0);
+  commit_changes_without_replica_2(1);
+  get_replica(2).restore_disk(get_replica(2).get_disk().copy_image(),
+                              RestoreEvidence::kInodeNumbers);
+  expect_disk_state(DiskState::kIncomplete);
+}
+
+TEST_P(AbsentVoterScenario, RecoveryDoesNotEndWithASeal) {
+  start_with_learners(0);
+  get_replica(2).wipe_disk();
+  get_network().add_rule({.types = kMessageTypes<SyncAck>});
+  ASSERT_TRUE(operator_->propose_change(*plan_version_change(cluster_->get_membership(), {})));
+  world_.run_for(5ms);
+  get_replica(2).start();
+  world_.run_for(300ms);
+  ASSERT_EQ(get_generation_of(0), 0);
+  EXPECT_EQ(get_replica(2).get_status().disk_state, DiskState::kIncomplete);
+}
+
+TEST_P(LineageScenario, VotersWithFullDisksEnterTheNextGeneration) {
+  start_with_learners(0);
+  for (const HostIndex host : {1, 2}) get_replica(host).limit_free_space(0);
+  commit_version_change();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 3);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation

@@ -1,0 +1,134 @@
+#include "protocol/membership/replica_membership_selector.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/membership/membership_relation.h"
+#include "unit/protocol/memory_wal.h"
+
+namespace cidrel {
+namespace {
+
+using Action = MembershipDecision::Action;
+
+constexpr LogId kOriginalId = make_log_id(1 << 3);
+constexpr LogId kOtherId = make_log_id(2 << 3);
+
+LogPoint make_point(uint64_t index, uint32_t generation) {
+  return {{index}, {make_first_view(0, generation) + 1, {}, {1, index}}, {index, index}};
+}
+
+Membership make_membership(uint32_t generation, std::vector<LogId> log_ids) {
+  return {.first_view = make_first_view(0, generation),
+          .voters = {{.name = "a", .slot = 0}, {.name = "b", .slot = 1}, {.name = "c", .slot = 2}},
+          .learners = {{.name = "d", .slot = 3}},
+          .seal = make_point(uint64_t{10} * generation, generation - 1),
+          .log_ids = std::move(log_ids)};
+}
+
+// The member is a learner of generation 1 that has committed index 15.
+class ReplicaMembershipSelectorTest : public testing::Test {
+ protected:
+  LocalMember describe_member() const {
+    const View view = make_first_view(0, 1) + 1;
+    return {membership_, lineage_, log_, view, view, view, DiskState::kLearner};
+  }
+
+  bool accepts_announcement(const MembershipReport& report) const {
+    return ReplicaMembershipSelector::accepts_announcement(describe_member(), report);
+  }
+
+  std::optional<Action> evaluate_discovery(const std::vector<MembershipReport>& reports) {
+    const auto decision = selector_.evaluate_discovery(now_, describe_member(), reports);
+    return decision ? std::optional(decision->action) : std::nullopt;
+  }
+
+  MembershipReport make_own_report() const {
+    return {membership_, {.name = "a", .lineage = lineage_, .is_serving = true}};
+  }
+
+  // Copies of the voters have resumed at `index`, and changed their members since.
+  static MembershipReport make_renewed_report(uint64_t index) {
+    const LogLineage lineage{.id = kOtherId,
+                             .replaced_ids = {kOriginalId},
+                             .is_renewed = true,
+                             .renewal_point = RenewalPoint{.view = make_first_view(0, 1) + 2,
+                                                           .index = {index},
+                                                           .is_from_copies = true,
+                                                           .is_confirmed = true}};
+    return {make_membership(2, {kOtherId, kOriginalId}),
+            {.name = "a", .lineage = lineage, .is_serving = true}};
+  }
+
+  static MembershipReport make_takeover_report(bool is_established) {
+    Membership forced = make_membership(2, {kOriginalId});
+    forced.seal = {.hash = {1}};
+    forced.epoch = is_established;
+    return {forced,
+            {.name = "a",
+             .lineage = {kOtherId, 0, {kOriginalId}, is_established},
+             .view = make_first_view(1, 2),
+             .is_serving = is_established}};
+  }
+
+  const Membership membership_ = make_membership(1, {kOriginalId});
+  const LogLineage lineage_{kOriginalId};
+  MemoryWal wal_;
+  ReplicaLog log_{wal_, {.base = make_point(15, 1), .commit_point = {15}}};
+  ReplicaMembershipSelector selector_;
+  MonotonicTime now_{1h};
+};
+
+TEST_F(ReplicaMembershipSelectorTest, AcceptsALaterSealOfItsLogAlsoWithoutAReportedLog) {
+  EXPECT_TRUE(accepts_announcement({make_membership(2, {kOriginalId}), {.lineage = lineage_}}));
+  EXPECT_TRUE(accepts_announcement({make_membership(3, {kOriginalId})}));
+  EXPECT_FALSE(accepts_announcement({make_membership(2, {kOtherId})}));
+}
+
+TEST_F(ReplicaMembershipSelectorTest, RefusesASealBeforeItsCommitPoint) {
+  Membership membership = make_membership(2, {kOriginalId});
+  membership.seal = make_point(12, 1);
+  EXPECT_FALSE(accepts_announcement({membership}));
+}
+
+TEST_F(ReplicaMembershipSelectorTest, RefusesEveryAnnouncementOfAClone) {
+  for (MembershipReport report :
+       {make_renewed_report(15), make_takeover_report(false), make_takeover_report(true)}) {
+    EXPECT_FALSE(accepts_announcement(report));
+    // A learner of the clone that has yet to join the clone's log, and one of release 0.4.0.
+    report.log.lineage = lineage_;
+    EXPECT_FALSE(accepts_announcement(report));
+    EXPECT_FALSE(accepts_announcement({report.membership}));
+  }
+}
+
+TEST_F(ReplicaMembershipSelectorTest, FollowsADiscoveredRenewalOnlyAfterItsOwnLogHasStopped) {
+  EXPECT_EQ(evaluate_discovery({make_own_report(), make_renewed_report(15)}), std::nullopt);
+  now_ += 5s;
+  EXPECT_EQ(evaluate_discovery({make_renewed_report(15)}), std::nullopt);
+  now_ += 6s;
+  EXPECT_EQ(evaluate_discovery({make_renewed_report(15)}), Action::kJoinRenewal);
+  EXPECT_EQ(evaluate_discovery({make_renewed_report(14)}), Action::kStop);
+}
+
+TEST_F(ReplicaMembershipSelectorTest, LeavesAServingLogOnlyForAnEstablishedSuccessor) {
+  EXPECT_EQ(evaluate_discovery({make_own_report(), make_takeover_report(false)}), std::nullopt);
+  EXPECT_EQ(evaluate_discovery({make_own_report(), make_takeover_report(true)}),
+            Action::kJoinSuccessor);
+  MembershipReport unrelated = make_takeover_report(true);
+  unrelated.log.lineage.replaced_ids.clear();
+  EXPECT_EQ(evaluate_discovery({unrelated}), std::nullopt);
+}
+
+TEST_F(ReplicaMembershipSelectorTest, NodeWithoutALogPrefersTheServingOneUnlessItIsReplaced) {
+  std::vector<MembershipReport> reports{make_own_report(),
+                                        {make_membership(5, {kOtherId}), {.lineage = {kOtherId}}}};
+  EXPECT_EQ(choose_current_report(reports), &reports.front());
+  reports.back() = make_takeover_report(false);
+  EXPECT_EQ(choose_current_report(reports), &reports.front());
+  reports.back() = make_takeover_report(true);
+  reports.back().log.is_serving = false;
+  EXPECT_EQ(choose_current_report(reports), &reports.back());
+}
+
+}  // namespace
+}  // namespace cidrel
