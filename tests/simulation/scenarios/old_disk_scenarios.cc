@@ -405,7 +405,8 @@ TEST_P(TrustedOldDiskScenario, LateProxyAcceptsARollbackBeforeTheViewHistory) {
 }
 
 TEST_P(TrustedOldDiskScenario, LateProxyRefusesOtherUnsyncedEntriesOfItsView) {
-  get_network().remove_rule(resume_with_other_unsynced_entries());
+  const RuleId rule = resume_with_other_unsynced_entries();
+  get_network().remove_rule(rule);
   EXPECT_TRUE(is_log_refused_by_proxy_0());
 }
 
