@@ -9,6 +9,7 @@
   position, so the leader also stops answering while only one follower runs.
 - **Cost:** One hash of 40 bytes for each group of commits on the execution thread, and one append to a deque on the ordering thread.
 - **Limits:** The leader answers until a follower has executed the entry and sent a heartbeat, within about 150 ms. Followers of
-  0.4.0 send only the boundaries' hashes.
+  0.4.0 send only the boundaries' hashes, so they count as agreeing in a dispute. A tester showed that one faulty follower otherwise
+  stops a mixed cluster.
 - **Rejected:** Only the newest hash. Under load, replicas sample different indexes, and a follower may be far behind.
 - **Tests:** `DivergenceTest`, and `test_leader_with_another_state_hash_stops`.

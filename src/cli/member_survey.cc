@@ -89,8 +89,10 @@ Status MemberSurvey::add_members(const std::vector<NodeConfig>& nodes,
   for (size_t index = 0; index < nodes.size(); ++index) {
     SurveyedMember& member = members.emplace_back(SurveyedMember{.config = nodes[index]});
     if (!results[index]) {
-      const int error_number = results[index].get_error().error_number;
-      member.is_running = error_number == 0 || error_number == EBUSY;
+      const Error& error = results[index].get_error();
+      // A process that waits for its membership has no log. Only its reason says so, also in 0.4.0.
+      member.is_running = (error.error_number == 0 || error.error_number == EBUSY) &&
+                          error.message.find("waits for `cidrel member add") == std::string::npos;
     }
     member.fields = convert_to_node_status(*client_, nodes[index], std::move(results[index]));
     CIDREL_ASSIGN_OR_RETURN(member.status, parse_reachable_status(member.fields));

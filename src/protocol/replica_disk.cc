@@ -86,6 +86,9 @@ void Replica::finish_restart() {
   DiskState disk_state = metadata.get().disk_state;
   if (classification == DiskMarks::DiskClassification::kNeededCopy) {
     disk_state = DiskState::kResumedCopy;
+    // Every replica has answered, so no peer knows a higher one.
+    if (metadata.is_incarnation_superseded())
+      metadata.take_new_incarnation(get_epoch(context_.get_view()));
   } else if (is_bootstrap) {
     // If a peer may have an entry, or took part before this process started, the disk may have been
     // rolled back to its formatted state.

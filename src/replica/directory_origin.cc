@@ -285,6 +285,9 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   const uint64_t mount_instance = file_system.get_mount_instance(directory);
   const bool has_valid_mark = is_mark_valid(file_system, path, record, mount_instance) ||
                               is_mark_valid(file_system, previous_path, record, mount_instance);
+  // A remount only makes the disk unconfirmed, which covers a copy into the existing files too.
+  const bool has_mark_of_boot = is_mark_valid(file_system, path, record, /*mount_instance=*/0) ||
+                                is_mark_valid(file_system, previous_path, record, 0);
   DirectoryOrigin origin;
   origin.mark_ = map_mark(file_system, get_mark_name(path, record));
   if (origin.mark_) raise_mark(*origin.mark_, mark);
@@ -297,7 +300,7 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
           .second.value;
   const Bytes previous_record = encode_values(record);
   // A mark that is ahead of the log is handled below.
-  const bool is_log_newest = (has_valid_mark && owner_id == record.mark_id) ||
+  const bool is_log_newest = (has_mark_of_boot && owner_id == record.mark_id) ||
                              has_valid_stop_marker(file_system, directory, last_sequence);
   const bool is_relabeled = refresh_anchor_checksums(file_system, directory, is_log_newest, record);
   if (is_relabeled) is_copied = false;

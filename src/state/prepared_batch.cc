@@ -75,6 +75,22 @@ bool has_unknown_command(const CommandTable& commands, ByteView payload) {
   return result_bytes > kMaxResultBytes;
 }
 
+uint64_t count_max_commands(ByteView payload) {
+  ByteReader reader(payload);
+  BatchHeader header;
+  BatchAttributes attributes;
+  if (!reader.read(header) || header.version != kBatchFormatVersion ||
+      !read_batch_attributes(header, reader, attributes)) {
+    return payload.size();
+  }
+  if (header.kind >= BatchKind::kControl) return 0;
+  uint64_t count = 0;
+  // A kDeferrableMarker reads as an empty element.
+  for (ByteView element; !reader.get_remainder().empty() && reader.read(element);)
+    count += !element.empty() && !element.starts_with(kSegmentMarker);
+  return count;
+}
+
 void BatchPreparer::prepare_batch(const SharedBytes& payload, PreparedBatch& batch) {
   batch.payload = payload;
   batch.commands = {};

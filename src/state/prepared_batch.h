@@ -90,6 +90,8 @@ struct PreparedBatch {
 // program: its version, an attribute, or a command's declaration or validation. It is false before
 // version 4, since replicas then let such a batch commit without effect.
 bool has_unknown_command(const CommandTable& commands, ByteView payload);
+// An upper bound on the number of commands in `payload`, which is one batch.
+uint64_t count_max_commands(ByteView payload);
 
 class BatchPreparer {
  public:

@@ -54,7 +54,8 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
   } else if (state.committed_index < requested_index_) {
     is_replacing_ = is_pausing_ = false;
     transfer_.request({requested_index_, requested_sources_, true, scrubber_.list_damaged_names(),
-                       std::min(max_gap_position, requested_max_gap_position_), is_log_empty_});
+                       std::min(max_gap_position, requested_max_gap_position_), is_log_empty_,
+                       max_gap_position == kMaxPosition ? last_held_position_ : kMaxPosition});
   } else if (scrubber_.has_unrepairable_file() && state.is_log_verified &&
              (has_peers() || !peers_.list_other_members().empty())) {
     // While execution goes on, every checkpoint is out of date by the time that it has arrived.

@@ -45,7 +45,8 @@ class CheckpointExchange {
   // See Application::request_state_transfer().
   void request_transfer(LogIndex minimum_index, std::vector<ReplicaIndex> sources,
                         const LocalState& state);
-  void limit_history_gap(Position max_position, bool is_log_empty) {
+  void limit_history_gap(Position max_position, bool is_log_empty, Position last_held_position) {
+    last_held_position_ = last_held_position;
     requested_max_gap_position_ = max_position;
     is_log_empty_ = is_log_empty;
   }
@@ -77,6 +78,7 @@ class CheckpointExchange {
   LogIndex requested_index_;
   std::vector<ReplicaIndex> requested_sources_;
   Position requested_max_gap_position_ = kMaxPosition;
+  Position last_held_position_ = kMaxPosition;
   bool is_log_empty_ = false;
   bool asks_other_members_ = false;  // For a replacement, once the peers have failed.
   bool is_replacing_ = false;

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/peer_order.h"
 #include "disk/data_layout.h"
+#include "protocol/types/batch_group.h"
 #include "protocol/types/quorum.h"
 #include "storage/checkpoint/history_origin.h"
 #include "storage/checkpoint/write_digest.h"
@@ -362,6 +363,12 @@ LogIndex StorageEngine::get_position_conflict_index() const {
 bool StorageEngine::accepts_payload(ByteView payload) const {
   return !has_unknown_command(commands_, payload) &&
          !program_identity_.find_foreign_program(payload);
+}
+
+uint64_t StorageEngine::count_max_writes(ByteView payload) const {
+  uint64_t count = 0;
+  for_each_batch(payload, [&](ByteView batch) { count += count_max_commands(batch); });
+  return count;
 }
 
 uint64_t StorageEngine::get_wait_progress() const {

@@ -58,9 +58,11 @@ class StorageEngine final : public Application, private CommitObserver {
   void confirm_log_execution(LogIndex save_index, LogIndex executed_index) override {
     log_saver_.confirm_execution(save_index, executed_index);
   }
-  void limit_history_gap(Position max_position, bool is_log_empty) override {
-    exchange_.limit_history_gap(max_position, is_log_empty);
+  void limit_history_gap(Position max_position, bool is_log_empty,
+                         Position last_held_position) override {
+    exchange_.limit_history_gap(max_position, is_log_empty, last_held_position);
   }
+  uint64_t count_max_writes(ByteView payload) const override;
   std::optional<Bytes> propose_control_payload() override;
   LogIndex get_position_conflict_index() const override;
   StateDigest get_newest_digest() const override { return newest_digest_; }

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from harness import wait_until
+from harness import is_process_running, wait_until
 from reboots import power_off_replicas
 from test_membership import list_names, start_with_learners
 from test_old_disks import roll_back_in_place
@@ -132,3 +132,13 @@ def test_confirm_disk_refuses_a_disk_that_a_learner_contradicts(start_cluster, t
     start_replicas(cluster, [rolled_back, lagging])
     wait_until(lambda: cluster.get_node_status(rolled_back)["awaits_disk_confirmation"])
     assert_refusal(cluster, f"{LEARNER} has committed index", "confirm-disk", rolled_back)
+
+
+def test_replica_that_awaits_its_addition_blocks_no_confirmation(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    cluster.run_with_config("member", "remove", LEARNER)
+    wait_until(lambda: not is_process_running(cluster.get_pid(LEARNER)))
+    shutil.rmtree(cluster.get_data_directory(LEARNER))
+    cluster.start_node(LEARNER)
+    wait_until(lambda: "waits for" in cluster.get_status()[LEARNER]["reason"])
+    assert "already confirmed" in cluster.run_with_config("confirm-disk", "replica-0").stdout

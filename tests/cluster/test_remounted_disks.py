@@ -6,6 +6,7 @@ import pytest
 
 from harness import Cluster, run_command, wait_until
 from test_network_dependencies import BASE_PORT, run_in_namespaces
+from test_relabeled_volumes import relabel_directory
 
 pytestmark = pytest.mark.release_only
 
@@ -42,6 +43,7 @@ def test_remount_makes_a_disk_unconfirmed_but_a_new_namespace_does_not(tmp_path)
         # The namespace of the killed process may still hold the file system.
         wait_until(lambda: run_command("e2fsck", "-p", device, check=False).returncode < 4)
         run_command("mount", device, directory)
+        relabel_directory(directory)  # That must not make it a copy.
         assert restart_replica() == "unconfirmed"
 
     def attach_and_check():

@@ -10,7 +10,7 @@
 namespace cidrel {
 
 // What the protocol needs from the replicated state. Payloads and results are opaque to it.
-// StorageServer makes every call but accepts_payload(), on the execution thread.
+// StorageServer makes every call but the thread-safe ones, on the execution thread.
 //
 // When the application has been opened, its executed and committed index both equal the index of
 // get_checkpoint().
@@ -25,6 +25,9 @@ class Application {
   // Thread-safe. A proxy's batch enters no log unless this is true. So execute() may fail fatally
   // on a payload for which it is false: another program has accepted that.
   virtual bool accepts_payload(ByteView /*payload*/) const { return true; }
+
+  // Thread-safe. An upper bound on the positions that the execution of `payload` takes.
+  virtual uint64_t count_max_writes(ByteView payload) const { return payload.size(); }
 
   // A hint that `payload` will probably be executed soon.
   virtual void prefetch(const SharedBytes& payload) = 0;
@@ -79,7 +82,9 @@ class Application {
   // That transfer may skip entries that every peer's history lacks only through `max_position`,
   // since the execution of a log may still supply later ones. It precedes each request.
   // `is_log_empty` means that the log has no committed entry.
-  virtual void limit_history_gap(Position /*max_position*/, bool /*is_log_empty*/) {}
+  // The limit ends with `last_held_position`: no log of this replica has a later write.
+  virtual void limit_history_gap(Position /*max_position*/, bool /*is_log_empty*/,
+                                 Position /*last_held_position*/) {}
   // The index of a fetched checkpoint that skips such entries, or 0. It is not published until the
   // replica's own log through that index, committed or not, has been executed and its writes saved.
   virtual LogIndex get_log_save_index() const { return {}; }

@@ -74,6 +74,10 @@ bool StorageClient::accepts_payload(ByteView payload) const {
   return queues_.accepts_payload(payload);
 }
 
+uint64_t StorageClient::count_max_writes(ByteView payload) const {
+  return queues_.count_max_writes(payload);
+}
+
 void StorageClient::submit(const LogPoint& point, const SharedBytes& payload, bool needs_results) {
   submitted_index_ = point.index;
   has_urgent_request_ |= needs_results;
@@ -118,11 +122,12 @@ void StorageClient::set_commit_point(LogIndex index, View view) {
 
 void StorageClient::request_state_transfer(LogIndex minimum_index,
                                            const std::vector<ReplicaIndex>& sources,
-                                           Position max_gap_position, bool is_log_empty) {
+                                           Position max_gap_position, bool is_log_empty,
+                                           Position last_held_position) {
   if (is_queue_full_) return;
   queues_.requests.get_staged().push_back(
-      {generation_,
-       StorageRequest::Transfer{minimum_index, sources, max_gap_position, is_log_empty}});
+      {generation_, StorageRequest::Transfer{minimum_index, sources, max_gap_position, is_log_empty,
+                                             last_held_position}});
 }
 
 void StorageClient::confirm_log_execution() {

@@ -79,6 +79,7 @@ class StorageClient {
   const DigestHistory& get_digest_history() const { return digest_history_; }
 
   bool accepts_payload(ByteView payload) const;
+  uint64_t count_max_writes(ByteView payload) const;
   bool has_capacity() const {
     return submitted_index_ - collected_index_ < kMaxPendingEntries && !is_queue_full_;
   }
@@ -93,7 +94,8 @@ class StorageClient {
   void set_commit_point(LogIndex index, View view);
   void request_checkpoint() { needs_checkpoint_ = true; }
   void request_state_transfer(LogIndex minimum_index, const std::vector<ReplicaIndex>& sources,
-                              Position max_gap_position, bool is_log_empty);
+                              Position max_gap_position, bool is_log_empty,
+                              Position last_held_position);
 
   // See Application::confirm_log_execution(). A call that repeats the previous one sends nothing.
   void confirm_log_execution();

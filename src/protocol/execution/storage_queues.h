@@ -32,6 +32,7 @@ struct StorageRequest {
     std::vector<ReplicaIndex> sources;
     Position max_gap_position;
     bool is_log_empty = false;
+    Position last_held_position;
   };
   // See Application::confirm_log_execution().
   struct ConfirmLogExecution {
@@ -109,6 +110,9 @@ struct StorageQueues {
   std::function<bool(ByteView)> accepts_payload = [](ByteView) {
     return true;
   };  // See Application.
+  std::function<uint64_t(ByteView)> count_max_writes = [](ByteView payload) {
+    return payload.size();
+  };  // Likewise.
 };
 
 }  // namespace cidrel

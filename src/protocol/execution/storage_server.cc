@@ -42,6 +42,7 @@ class StorageServer::Implementation {
   Implementation(Application& application, std::function<void()> wake_client)
       : application_(application), wake_client_(std::move(wake_client)) {
     queues_.accepts_payload = std::bind_front(&Application::accepts_payload, &application);
+    queues_.count_max_writes = std::bind_front(&Application::count_max_writes, &application);
     restart_at(application.get_checkpoint().point.index);
     stage_changes();
     queues_.events.flush();
@@ -106,7 +107,8 @@ class StorageServer::Implementation {
   void handle_request(const StorageRequest::Checkpoint&) { application_.request_checkpoint(); }
 
   void handle_request(const StorageRequest::Transfer& transfer) {
-    application_.limit_history_gap(transfer.max_gap_position, transfer.is_log_empty);
+    application_.limit_history_gap(transfer.max_gap_position, transfer.is_log_empty,
+                                   transfer.last_held_position);
     application_.request_state_transfer(transfer.minimum_index, transfer.sources);
   }
 

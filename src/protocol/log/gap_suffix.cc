@@ -21,6 +21,12 @@ bool GapSuffix::continues(const LogPoint& point) const {
   return hash == point.hash;
 }
 
+uint64_t GapSuffix::sum_write_counts(const std::function<uint64_t(ByteView)>& count_writes) {
+  for (; counted_entry_count_ < entries_.size(); ++counted_entry_count_)
+    write_count_ += count_writes(*entries_[counted_entry_count_].batch->payload);
+  return write_count_;
+}
+
 WalSequence GapSuffix::append_entries(const GapAnchor& anchor, std::vector<KeyedBatch> entries) {
   CIDREL_ASSERT(anchor_.value_or(anchor) == anchor && !entries.empty(), "view {}, index {}",
                 anchor.view, anchor.index);
@@ -59,7 +65,7 @@ WalSequence GapSuffix::write_records(size_t first_offset) {
 void GapSuffix::clear() {
   if (!std::exchange(anchor_, std::nullopt)) return;
   entries_.clear();
-  memory_bytes_ = 0;
+  memory_bytes_ = counted_entry_count_ = write_count_ = 0;
   first_sequence_ = kNoSequence;
   writer_.append(GapSuffixRecord{});
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "protocol/log/replica_log.h"
@@ -32,6 +33,9 @@ class GapSuffix {
   // Whether the suffix continues a log that ends at `point`.
   bool continues(const LogPoint& point) const;
 
+  // The sum of `count_writes` over the entries' payloads. It visits each entry only once.
+  uint64_t sum_write_counts(const std::function<uint64_t(ByteView)>& count_writes);
+
   // Returns the record that an acknowledgement must wait for. `anchor` is that of any earlier call.
   WalSequence append_entries(const GapAnchor& anchor, std::vector<KeyedBatch> entries);
   // Stores the suffix again, so that the pages after its first record can be released.
@@ -49,6 +53,8 @@ class GapSuffix {
   std::optional<GapAnchor> anchor_;
   std::deque<KeyedBatch> entries_;
   uint64_t memory_bytes_ = 0;
+  size_t counted_entry_count_ = 0;
+  uint64_t write_count_ = 0;  // Of that many entries.
   WalSequence first_sequence_ = kNoSequence;
 };
 

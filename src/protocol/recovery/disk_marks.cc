@@ -65,7 +65,9 @@ DiskMarks::DiskClassification DiskMarks::classify_own_disk() {
   });
   // Proxies may outlive a restore of all disks from snapshots, and a copy relies on no mark.
   const bool is_proxy_ahead = proxy_mark_ > start_mark_ && !is_unverified_copy();
-  if (ahead != 0 || is_proxy_ahead || context_.metadata.is_incarnation_superseded() ||
+  // A later snapshot also knows the incarnations that followed this one.
+  const bool is_superseded = context_.metadata.is_incarnation_superseded() && !is_unverified_copy();
+  if (ahead != 0 || is_proxy_ahead || is_superseded ||
       context_.disk_trust == DiskTrust::kRolledBack) {
     return DiskClassification::kOld;
   }

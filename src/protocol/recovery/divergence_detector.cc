@@ -11,6 +11,8 @@ bool is_participating(ReplicaState state) {
   return state == ReplicaState::kNormal || state == ReplicaState::kViewChange;
 }
 
+bool has_newest_digest(uint64_t heartbeat_sequence) { return heartbeat_sequence % 2 == 1; }
+
 }  // namespace
 
 void DivergenceDetector::record_own_progress() {
@@ -47,6 +49,8 @@ void DivergenceDetector::compare_heartbeat(ReplicaIndex peer, const Heartbeat& h
     return;
   }
   compare_peer_digest(peer, heartbeat.digest);
+  if (has_newest_digest(heartbeat.sequence))
+    comparison.sends_only_boundaries = heartbeat.digest.index < heartbeat.execution.final_index;
 
   const ExecutionPoint point{heartbeat.execution.final_index, heartbeat.commit_position};
   if (point.position == Position() || compare_point(point, comparison)) return;
@@ -66,7 +70,7 @@ void DivergenceDetector::compare_peer_digest(ReplicaIndex peer, const StateDiges
 // only those of checkpoint boundaries.
 StateDigest DivergenceDetector::choose_heartbeat_digest(uint64_t sequence) const {
   const DigestHistory& history = context_.execution.get_digest_history();
-  if (sequence % 2 == 1) return history.get_newest_digest();
+  if (has_newest_digest(sequence)) return history.get_newest_digest();
   return sequence % 8 == 0 ? context_.execution.get_summary().digest
                            : history.get_newest_periodic_digest();
 }
@@ -133,6 +137,17 @@ std::optional<LogIndex> DivergenceDetector::find_majority_difference(
   return last_index;
 }
 
+bool DivergenceDetector::is_hash_presumed_equal(LogIndex index) const {
+  uint32_t count = 1;
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex peer) {
+    const PeerComparison& comparison = comparisons_[peer];
+    count += comparison.state_hash.matched_index >= index ||
+             (comparison.sends_only_boundaries && !comparison.state_hash.differing_index &&
+              context_.peers[peer].is_alive(context_.now.monotonic));
+  });
+  return count >= context_.quorums.get_majority();
+}
+
 std::optional<std::string> DivergenceDetector::find_divergence() const {
   if (const auto index = find_majority_difference(&PeerComparison::position))
     return fmt::format("the position at index {} differs from a majority's", *index);
@@ -147,10 +162,11 @@ std::optional<LogIndex> DivergenceDetector::find_disputed_index() const {
   for (ReplicaIndex peer = 0; peer < comparisons_.size(); ++peer) {
     const PeerComparison& comparison = comparisons_[peer];
     index = std::max(index, comparison.position.differing_index.value_or(LogIndex()));
-    // A peer of release 0.4.0 may never confirm the hash, so stopping the other ends the dispute.
-    if (comparison.state_hash.differing_index > confirmed_hash_index_ &&
-        context_.peers[peer].is_alive(context_.now.monotonic)) [[unlikely]] {
-      return comparison.state_hash.differing_index;
+    const std::optional<LogIndex>& hash_index = comparison.state_hash.differing_index;
+    if (hash_index > confirmed_hash_index_ &&
+        context_.peers[peer].is_alive(context_.now.monotonic) &&
+        !is_hash_presumed_equal(*hash_index)) [[unlikely]] {
+      return hash_index;
     }
   }
   if (index <= confirmed_index_) return std::nullopt;

@@ -50,6 +50,7 @@ class DivergenceDetector {
     std::optional<ExecutionPoint> oldest_pending_point;
     std::optional<ExecutionPoint> newest_pending_point;
     std::optional<StateDigest> pending_digest;
+    bool sends_only_boundaries = false;  // As release 0.4.0 does.
     Agreement position;
     Agreement state_hash;
   };
@@ -60,6 +61,8 @@ class DivergenceDetector {
   bool compare_point(const ExecutionPoint& point, PeerComparison& comparison);
   // The index at or after which a majority, including this replica, has matched.
   LogIndex find_majority_match(Agreement PeerComparison::* field) const;
+  // Whether the peers that cannot confirm a state hash complete a majority at `index`.
+  bool is_hash_presumed_equal(LogIndex index) const;
   // Returns an index at which a majority differs from this replica.
   std::optional<LogIndex> find_majority_difference(Agreement PeerComparison::* field) const;
 

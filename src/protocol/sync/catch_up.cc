@@ -49,9 +49,15 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
   // The GapSuffix may hold the last copy of a later write, and cannot be executed to save it.
   const std::optional<GapAnchor>& anchor = context.gap_suffix.get_anchor();
   const Position max_gap_position = anchor ? anchor->min_position : Position{UINT64_MAX};
-  context.execution.request_state_transfer(minimum_index, sources,
-                                           allows_history_gap ? max_gap_position : Position(),
-                                           context.log.get_commit_point() == LogIndex{});
+  const Position last_held_position =
+      anchor && allows_history_gap && anchor->min_position != Position()
+          ? anchor->min_position + context.gap_suffix.sum_write_counts([&](ByteView payload) {
+              return context.execution.count_max_writes(payload);
+            })
+          : Position{UINT64_MAX};
+  context.execution.request_state_transfer(
+      minimum_index, sources, allows_history_gap ? max_gap_position : Position(),
+      context.log.get_commit_point() == LogIndex{}, last_held_position);
 }
 
 LogIndex CatchUp::find_stored_end() const {

@@ -62,13 +62,17 @@ bool GapVoter::is_needed() {
 void GapVoter::start_fetcher() {
   const Heartbeat& leader = context_.peers[context_.get_leader()].heartbeat;
   const GapSuffix& suffix = context_.gap_suffix;
-  const bool is_position_in_prefix = leader.execution.final_index <= leader_commit_point_;
+  // Only the leader's final index has a known position. It trails the commit point briefly.
+  const LogIndex final_index = leader.execution.final_index;
+  const bool has_position =
+      final_index >= leader.base_index && final_index > context_.log.get_last_index() &&
+      leader.execution.unexecuted_bytes <= context_.options.log_memory_bytes / 8;
   anchor_ = suffix.get_anchor().value_or(
       GapAnchor{.view = context_.get_view(),
-                .index = leader_commit_point_,
+                .index = has_position ? final_index : leader_commit_point_,
                 .view_start_index = leader.view_start_index,
                 .designated_quorum = designated_quorum_,
-                .min_position = is_position_in_prefix ? leader.commit_position : Position()});
+                .min_position = has_position ? leader.commit_position : Position()});
   const LogIndex last_index = std::max(anchor_.index, suffix.get_last_index());
   fetcher_.emplace(context_, context_.get_leader(), last_index + 1);
   fetcher_->keep_fetching_beside_stream();

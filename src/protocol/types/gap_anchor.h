@@ -13,7 +13,8 @@ struct GapAnchor {
   Hash128 hash;
   LogIndex view_start_index;  // The end of the log that the view began with.
   uint8_t designated_quorum = 0;
-  Position min_position;  // The prefix has at least the writes through this position.
+  // The position at `index`, or 0 if unknown. Release 0.4.0 may have stored a slightly lower one.
+  Position min_position;
   CIDREL_FIELDS(view, index, hash, view_start_index, designated_quorum, min_position)
   bool operator==(const GapAnchor&) const = default;
 };

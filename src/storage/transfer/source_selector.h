@@ -12,9 +12,10 @@ struct TransferRequest {
   std::vector<ReplicaIndex> sources;  // In order of preference.
   // Whether a source without a newer checkpoint should take one ahead of its schedule.
   bool requests_checkpoint = true;
-  std::set<std::string> damaged_names;       // Local files that must not be reused.
-  Position max_gap_position = kMaxPosition;  // See Application::limit_history_gap().
-  bool is_log_empty = false;                 // Likewise.
+  std::set<std::string> damaged_names;         // Local files that must not be reused.
+  Position max_gap_position = kMaxPosition;    // See Application::limit_history_gap().
+  bool is_log_empty = false;                   // Likewise.
+  Position last_held_position = kMaxPosition;  // Likewise.
 };
 
 // Chooses the checkpoint for each round of a transfer. It stays with one source while that keeps

@@ -171,18 +171,25 @@ void StateTransfer::start_round() {
         std::ranges::stable_sort(plan.missing_files, {},
                                  [](const StagedFile& file) { return file.digest.size; });
         plan_ = std::move(plan);
+        checked_position_ = history_.get_last_position();
       });
 }
 
 MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
   history_.set_live_peers(request_->sources);
+  // The history reports only its last gap, so the positions under the limit are staged first.
+  const Position end = plan_->manifest->summary.position;
+  const bool is_limited = checked_position_ < request_->last_held_position;
+  const Position target = is_limited ? std::min(end, request_->last_held_position) : end;
   Result<bool> has_history =
       is_history_deferred()
           ? true
-          : history_.stage_through(plan_->manifest->summary.position,
-                                   get_epoch(plan_->manifest->view), plan_->source);
-  if (history_.get_staging_gap_end() > request_->max_gap_position) {
+          : history_.stage_through(target, get_epoch(plan_->manifest->view), plan_->source);
+  if (is_limited && history_.get_staging_gap_end() > request_->max_gap_position) {
     has_history = make_error("the peers lack entries that this replica's own log may hold");
+  } else if (has_history && *has_history && target < end) {
+    checked_position_ = target;
+    return now;
   }
   if (!has_history) {
     // Every peer was asked, so this is no reason to give up the source either.

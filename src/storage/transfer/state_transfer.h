@@ -103,6 +103,7 @@ class StateTransfer {
   SourceSelector selector_;  // Used only by the first worker's tasks.
   std::optional<TransferRequest> request_;
   std::optional<DownloadPlan> plan_;
+  Position checked_position_;  // This plan has staged the history through it within the limit.
   uint64_t round_number_ = 0;
   LogIndex downloaded_index_;
   std::optional<LogIndex> fetched_index_;  // Of the previous transfer, if that has finished.

@@ -88,6 +88,23 @@ TEST_P(GapVoteScenario, TransferKeepsTheLastCopyOfAnEntryAfterTheAnchor) {
   verifies_history_ = false;
 }
 
+TEST_P(GapVoteScenario, TransferSkipsAHistoryGapAfterTheEntriesThatItHolds) {
+  start_cluster_with_trimmed_log();
+  const RuleId rule = commit_after_gap();
+  get_replica(2).crash();
+  get_network().remove_rule(rule);
+  get_replica(1).start();
+  commit_credits(0, "alice", 300);
+  const int64_t position = append_large_entry();
+  commit_credits(0, "alice", 1000);
+  get_replica(1).crash();
+  ASSERT_NO_FATAL_FAILURE(damage_leader_history(position));
+  get_replica(2).start();
+  wait_until("the end of the gap", [&] { return !has_gap(2); });
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 2305);
+  EXPECT_GT(count_missing_entries(2), 0u);
+}
+
 TEST_P(GapVoteScenario, EntriesAreAcknowledgedOnlyOnceDurable) {
   start_cluster_with_trimmed_log();
   commit_after_gap();

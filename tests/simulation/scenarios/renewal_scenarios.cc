@@ -355,6 +355,19 @@ TEST_P(RenewalScenario, DamagedLaterSnapshotLeavesTheOtherSnapshotsComplete) {
   cluster_->set_forked_replicas(0);
 }
 
+TEST_P(RenewalScenario, SnapshotFromBeforeARebootResumesWithLaterOnes) {
+  options_.replica_count = 3;
+  take_snapshots();
+  get_replica(0).lose_power();
+  get_replica(0).start();
+  wait_for_convergence();
+  world_.run_for(300ms);
+  for (const ReplicaIndex index : {1, 2})
+    snapshots_[index] = get_replica(index).get_disk().copy_image();
+  resume_from_snapshots();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 3);
+}
+
 TEST_P(RenewalScenario, OlderSnapshotRecoversAfterTheRenewedLogIsTrimmed) {
   take_snapshots();
   const DiskImage older_image = snapshots_[0];

@@ -100,6 +100,15 @@ TEST_F(DivergenceTest, OnlyAMatchAfterTheDifferingStateHashEndsTheDispute) {
   EXPECT_EQ(detector_.find_disputed_index(), std::nullopt);
 }
 
+TEST_F(DivergenceTest, PeerThatSendsOnlyBoundaryHashesEndsTheDispute) {
+  report_state_hash({3}, 1);
+  receive_state_hash(1, {3}, 2);
+  inputs_.peers[2].last_receive_time = inputs_.now.monotonic;
+  detector_.compare_heartbeat(
+      2, {.state = ReplicaState::kNormal, .execution = {.final_index = {3}}, .sequence = 1});
+  EXPECT_EQ(detector_.find_disputed_index(), std::nullopt);
+}
+
 TEST_F(DivergenceTest, PeriodicStateHashIsComparedWithAPeerThatIsFarAheadOrBehind) {
   constexpr LogIndex kPeriodicIndex{DigestHistory::kPeriod};
   receive_state_hash(1, kPeriodicIndex, 2);
