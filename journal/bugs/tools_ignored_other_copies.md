@@ -19,6 +19,9 @@ have in the forced generation, so every check precedes the first change. It forc
 the seal. `confirm-disk`, `member remove` and `set-voters` compare each other member's committed prefix with the voters' logs,
 by length and hash.
 
+A tester then found three mistakes in the fix. A replica that awaited `member add` counted as loading. `--voters` took an unconfirmed
+bare majority for one that serves, so no advised command was accepted. A pending voter was called already confirmed.
+
 **Cost.** `member remove` and `set-voters` wait 5 s for a paused member.
 
 **Wrong guess.** Comparing commit points in `confirm-disk` would refuse intact disks: the stored one trails the replies.

@@ -51,6 +51,10 @@ std::optional<std::string_view> describe_refusal(DiskState state) {
            "disks remain, see `cidrel accept-loss`";
   }
   if (state == DiskState::kNewlyFormatted) return "is newly formatted. Start all other replicas";
+  if (state == DiskState::kLearner) {
+    return "has yet to fetch the last change of the members. Start the other replicas, and repeat "
+           "the command if `cidrel status` then asks for it";
+  }
   return std::nullopt;
 }
 

@@ -8,23 +8,30 @@
 namespace cidrel {
 namespace {
 
-size_t count_voters_in_states(const MemberSurvey& survey,
-                              std::initializer_list<ReplicaState> states) {
-  return std::ranges::count_if(survey.list_voter_names(), [&](const std::string& name) {
-    const std::optional<ReplicaStatus>& status = survey.get_member(name).status;
-    return status && std::ranges::count(states, status->state) > 0;
-  });
+ReplicaMask select_voters(const MemberSurvey& survey,
+                          const std::function<bool(const ReplicaStatus&)>& predicate) {
+  const std::vector<std::string> names = survey.list_voter_names();
+  ReplicaMask voters = 0;
+  for (ReplicaIndex index = 0; index < names.size(); ++index) {
+    const std::optional<ReplicaStatus>& status = survey.get_member(names[index]).status;
+    if (status && predicate(*status)) voters |= get_mask(index);
+  }
+  return voters;
 }
 
 Status check_voters_are_lost(const MemberSurvey& survey) {
-  const size_t voter_count = survey.get_voter_config().replicas.size();
-  const size_t complete_count = count_voters_in_states(
-      survey, {ReplicaState::kNormal, ReplicaState::kViewChange, ReplicaState::kRestarting});
-  if (2 * complete_count < voter_count) return {};
+  const auto voter_count = static_cast<uint32_t>(survey.get_voter_config().replicas.size());
+  const ReplicaMask complete = select_voters(survey, [](const ReplicaStatus& status) {
+    return status.state == ReplicaState::kNormal || status.state == ReplicaState::kViewChange ||
+           status.state == ReplicaState::kRestarting;
+  });
+  const ReplicaMask unconfirmed = select_voters(
+      survey, [](const ReplicaStatus& status) { return is_unconfirmed(status.disk_state); });
+  if (!Quorums(voter_count).is_view_change_quorum(complete, complete & unconfirmed)) return {};
   return make_error(
       "nothing was changed: {} of {} voters have complete disks, so `cidrel member set-voters` can "
       "switch without a loss",
-      complete_count, voter_count);
+      count_replicas(complete), voter_count);
 }
 
 // Prints what each voter holds.
@@ -73,7 +80,7 @@ Result<std::optional<Membership>> plan_forced_generation(
   }
   const Status are_voters_lost = check_voters_are_lost(survey);
   // A voter that lacks the seal can enter only a generation without one.
-  const bool has_pending_voter = count_voters_in_states(survey, {ReplicaState::kLearning}) > 0;
+  const bool has_pending_voter = select_voters(survey, [](const ReplicaStatus& status) { return status.state == ReplicaState::kLearning; }) != 0;
   if (!voter_names && !(has_pending_voter && are_voters_lost)) return forced;
   CIDREL_RETURN_IF_ERROR(are_voters_lost);
   CIDREL_ASSIGN_OR_RETURN(forced, plan_generation(survey, client->get_membership(), names));

@@ -87,6 +87,8 @@ def test_accept_loss_keeps_the_log_of_a_voter_that_lacks_the_seal(start_cluster)
     wait_until(lambda: all(cluster.get_node_status(name)["generation"] == 3 for name in VOTERS)
                and "once it has fetched" in cluster.get_node_status("replica-2")["reason"])
     cluster.kill_nodes(LEARNER)
+    assert "has yet to fetch" in cluster.run_with_config("confirm-disk", "replica-2",
+                                                         check=False).stderr
 
     output = cluster.run_with_config("accept-loss", "--confirm-data-loss").stdout
     assert "resume from the log of replica-2" in output and f"{LEARNER}: unreachable" in output
@@ -132,6 +134,10 @@ def test_confirm_disk_refuses_a_disk_that_a_learner_contradicts(start_cluster, t
     start_replicas(cluster, [rolled_back, lagging])
     wait_until(lambda: cluster.get_node_status(rolled_back)["awaits_disk_confirmation"])
     assert_refusal(cluster, f"{LEARNER} has committed index", "confirm-disk", rolled_back)
+
+    cluster.run_with_config("accept-loss", "--confirm-data-loss",
+                            "--voters", ",".join([rolled_back, lagging, LEARNER]))
+    wait_until(lambda: cluster.get_node_status(lagging)["commit_position"] == 2)
 
 
 def test_replica_that_awaits_its_addition_blocks_no_confirmation(start_cluster):
