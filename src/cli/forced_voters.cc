@@ -80,7 +80,9 @@ Result<std::optional<Membership>> plan_forced_generation(
   }
   const Status are_voters_lost = check_voters_are_lost(survey);
   // A voter that lacks the seal can enter only a generation without one.
-  const bool has_pending_voter = select_voters(survey, [](const ReplicaStatus& status) { return status.state == ReplicaState::kLearning; }) != 0;
+  const bool has_pending_voter = select_voters(survey, [](const ReplicaStatus& status) {
+                                   return status.state == ReplicaState::kLearning;
+                                 }) != 0;
   if (!voter_names && !(has_pending_voter && are_voters_lost)) return forced;
   CIDREL_RETURN_IF_ERROR(are_voters_lost);
   CIDREL_ASSIGN_OR_RETURN(forced, plan_generation(survey, client->get_membership(), names));
