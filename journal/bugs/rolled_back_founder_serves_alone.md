@@ -8,6 +8,8 @@
   tables, until a later generation or `confirm-disk` arrives. Nothing is stored: a replica that takes no part leaves the
   evidence of the reboot for its next start. A sole voter with further tables or learners also asks them once before it
   serves.
+- **Follow-up:** `accept-loss` stored its plan but left the replica suspended, and `confirm-disk` resumed a copy while it
+  reported a refusal. `test_waiting_sole_voter_accepts_a_loss` covers both.
 - **Cost:** A sole voter whose file has a table of a non-member needs an operator after a reboot. An unreachable learner
   delays its start by 0.5 s.
 - **Test:** `test_rebooted_sole_voter_waits_while_its_file_has_further_replicas`. It fails with release 0.4.0.

@@ -41,7 +41,9 @@ bool is_proxy(PeerId peer) { return !is_member(peer); }
 }  // namespace
 
 AgreementGate::AgreementGate(Parameters parameters, MessageSender& transport)
-    : parameters_(std::move(parameters)), transport_(transport) {
+    : parameters_(std::move(parameters)),
+      transport_(transport),
+      may_lack_versions_(parameters_.is_replica && get_membership().versions == Versions()) {
   update_fingerprints();
 }
 
@@ -189,12 +191,13 @@ void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& 
   if (announcement.needs_answer) send_announcement(source, false);
 }
 
-// Release 0.4.0 stored no Membership on a replaced disk, so only a proxy may still have the
-// versions of generation 0. Unless they are 1, a member has told them to it.
+// If every disk lacks its Membership, only a proxy may still have the versions of generation 0.
+// Unless they are 1, a member has told them to it.
 void AgreementGate::adopt_founding_versions(const Membership& proxy_membership) const {
-  if (!parameters_.is_replica || get_membership().get_generation() > 0 ||
-      get_membership().versions != Versions() || proxy_membership.get_generation() > 0 ||
-      proxy_membership.versions.cluster != kFirstFoundingClusterVersion) {
+  const Versions& own_versions = get_membership().versions;
+  if (!may_lack_versions_ || get_membership().get_generation() > 0 ||
+      proxy_membership.get_generation() > 0 || proxy_membership.versions == own_versions ||
+      !proxy_membership.versions.includes(own_versions)) {
     return;
   }
   Membership membership = get_membership();

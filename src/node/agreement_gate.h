@@ -139,6 +139,7 @@ class AgreementGate final : public MessageSender {
 
   Parameters parameters_;
   MessageSender& transport_;
+  const bool may_lack_versions_;  // This is a replica whose directory has stored none above 1.
   ClusterSettings settings_;
   MonotonicTime agreement_time_ = MonotonicTime::min();
   MonotonicTime next_silence_check_time_;

@@ -122,9 +122,17 @@ void GenerationManager::confirm_initial_membership(MonotonicTime now) {
 }
 
 Status GenerationManager::confirm_disk(ClockReading now) {
-  if (!std::exchange(awaits_confirmation_, false)) return replica_->confirm_disk(now);
+  if (!awaits_confirmation_ || parameters_.identity.disk_trust == DiskTrust::kCopied)
+    return replica_->confirm_disk(now);
+  awaits_confirmation_ = false;
   log_event(LogLevel::kWarning, "disk_confirmed",
             "the operator confirms that the disk was not rolled back");
+  return {};
+}
+
+Status GenerationManager::accept_loss(ClockReading now, const LossPlan& plan) {
+  CIDREL_RETURN_IF_ERROR(replica_->accept_loss(now, plan));
+  awaits_confirmation_ = false;
   return {};
 }
 
@@ -136,14 +144,19 @@ void GenerationManager::report_metrics(MetricSink& sink) const {
 ReplicaStatus GenerationManager::get_status() const {
   ReplicaStatus status = replica_->get_status();
   if (awaits_confirmation_) {
-    status.disk_state = DiskState::kUnregistered;
-    status.unconfirmed_replicas = get_mask(0);
-    status.awaits_disk_confirmation = true;
+    const bool is_copy = parameters_.identity.disk_trust == DiskTrust::kCopied;
+    if (!is_copy) {
+      status.disk_state = DiskState::kUnregistered;
+      status.unconfirmed_replicas = get_mask(0);
+      status.awaits_disk_confirmation = true;
+    }
     status.reason = fmt::format(
-        "this disk has rebooted or is a copy, and its only voter is {}, but the file also lists "
-        "{}, which may have become voters since; start those. If the disk was not rolled back, run "
-        "`cidrel confirm-disk`, or delete their tables and restart",
-        parameters_.member.name, fmt::join(parameters_.member.unknown_replicas, ", "));
+        "this disk {}, and its only voter is {}, but the file also lists {}, which may have become "
+        "voters since; start those. If they never voted, delete their tables and restart{}. If "
+        "they are lost, see `cidrel accept-loss`",
+        is_copy ? "is a copy" : "has rebooted", parameters_.member.name,
+        fmt::join(parameters_.member.unknown_replicas, ", "),
+        is_copy ? "" : ", or run `cidrel confirm-disk`");
   } else if (is_suspended()) {
     status.state = ReplicaState::kLearning;
     status.is_leader = false;

@@ -74,8 +74,9 @@ class GenerationManager final : public MembershipFollower {
                           const std::optional<LossPlan>& plan);
   // Returns the tokens for a seal that makes this member a voter. Blocks.
   Result<EntryTokens> issue_tokens() { return token_files_.issue_tokens(random_); }
-  // See Replica::confirm_disk().
+  // See the Replica's functions. Each also ends a sole voter's wait for later voters.
   Status confirm_disk(ClockReading now);
+  Status accept_loss(ClockReading now, const LossPlan& plan);
   // See Replica::propose_seal(). The leader stays if it is among the new voters.
   Status propose_seal(ClockReading now, Membership next);
 

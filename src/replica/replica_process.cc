@@ -220,7 +220,7 @@ class ReplicaService final : public NodeService {
 
   Result<json> accept_loss(const json& request) {
     CIDREL_RETURN_IF_ERROR(
-        node_.get_replica().accept_loss(runtime_.read_clock(), parse_loss_plan(request)));
+        node_.get_generations().accept_loss(runtime_.read_clock(), parse_loss_plan(request)));
     previewed_source_.clear();
     return json::object();
   }

@@ -39,6 +39,14 @@ def start_nodes(cluster, names):
         cluster.start_node(name)
 
 
+def append_two_tables(cluster):
+    with cluster.config_path.open("a") as file:
+        for index in 1, 2:
+            file.write(f'\n[[replicas]]\nname = "replica-{index}"\nzone = "d"\n'
+                       f'address = "127.0.0.1:{cluster.base_port + 950 + index}"\n'
+                       f'data_dir = "data/replica-{index}"\n')
+
+
 def read_versions(cluster):
     return {(status["cluster_version"], status["execution_version"])
             for status in cluster.get_status().values()}
@@ -189,11 +197,7 @@ def test_rebooted_sole_voter_waits_while_its_file_has_further_replicas(start_clu
     cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set=proxy.request_timeout_ms=500")
     send_credits(cluster, 1, 1)
     power_off_replicas(cluster, "replica-0")
-    with cluster.config_path.open("a") as file:
-        for index in 1, 2:
-            file.write(f'\n[[replicas]]\nname = "replica-{index}"\nzone = "d"\n'
-                       f'address = "127.0.0.1:{cluster.base_port + 950 + index}"\n'
-                       f'data_dir = "data/replica-{index}"\n')
+    append_two_tables(cluster)
     for _ in range(2):  # A restart of the process does not end the wait.
         cluster.start_node("replica-0")
         assert "also lists replica-1, replica-2" in cluster.get_node_status("replica-0")["reason"]
@@ -209,3 +213,35 @@ def test_rebooted_sole_voter_waits_while_its_file_has_further_replicas(start_clu
     cluster.kill_nodes("replica-0")
     cluster.start_node("replica-0")
     cluster.wait_until_ready("replica-0", "proxy-0")
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_waiting_sole_voter_accepts_a_loss(start_cluster, is_copy):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    send_credits(cluster, 1, 1)
+    if is_copy:
+        cluster.stop_node("replica-0")
+        directory = cluster.get_data_directory("replica-0")
+        shutil.copytree(directory.rename(directory.with_name("original")), directory)
+    else:
+        power_off_replicas(cluster, "replica-0")
+    append_two_tables(cluster)
+    cluster.start_node("replica-0")
+    assert "also lists" in cluster.get_node_status("replica-0")["reason"]
+    if is_copy:
+        assert "is a copy" in cluster.run_with_config("confirm-disk", "replica-0",
+                                                      check=False).stderr
+    cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    wait_until(lambda: cluster.get_node_status("replica-0")["commit_position"] == 1)
+
+
+def test_proxy_supplies_the_versions_of_a_sole_voter_with_a_damaged_membership(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    send_credits(cluster, 1, 1)
+    cluster.connect_client().execute_command(*EXPIRING_HOLD)
+    versions = read_versions(cluster)
+    cluster.stop_node("replica-0")
+    flip_bit(get_membership_path(cluster, "replica-0"), 20)
+    cluster.start_node("replica-0")
+    cluster.get_node_status("replica-0")
+    wait_until(lambda: read_versions(cluster) == versions)

@@ -13,11 +13,11 @@ constexpr PeerId kReplica{0};
 constexpr PeerId kProxy = kFirstProxyPeer;
 
 struct TestNode : MessageSender {
-  TestNode(std::string name, bool is_replica)
+  TestNode(std::string name, bool is_replica, Versions versions = {})
       : gate({std::move(name),
               "a",
               is_replica,
-              {.voters = {{"replica-0"}}},
+              {.versions = versions, .voters = {{"replica-0"}}},
               list_cluster_settings({{"replica-0"}}),
               [](PeerId) { return "127.0.0.1:1"; },
               "",
@@ -47,9 +47,8 @@ struct TestNode : MessageSender {
 TEST(AgreementGateTest, ProxySuppliesOnlyTheVersionsThatAReplacedDiskMayLack) {
   const auto list_offers = [](Versions replica_versions, Versions proxy_versions,
                               uint32_t proxy_generation) {
-    TestNode replica("replica-0", true);
+    TestNode replica("replica-0", true, replica_versions);
     TestNode proxy("proxy-0", false);
-    replica.gate.set_membership({.versions = replica_versions, .voters = {{"replica-0"}}});
     proxy.gate.set_membership({.first_view = make_first_view(0, proxy_generation),
                                .versions = proxy_versions,
                                .voters = {{"replica-0"}}});
@@ -60,6 +59,7 @@ TEST(AgreementGateTest, ProxySuppliesOnlyTheVersionsThatAReplacedDiskMayLack) {
     return replica.offered_versions;
   };
   EXPECT_THAT(list_offers({1, 1}, {2, 2}, 0), ElementsAre(Versions{2, 2}));
+  EXPECT_THAT(list_offers({1, 1}, {3, 2}, 0), ElementsAre(Versions{3, 2}));
   EXPECT_THAT(list_offers({1, 1}, {2, 2}, 1), IsEmpty());
   EXPECT_THAT(list_offers({2, 2}, {2, 3}, 0), IsEmpty());
 }
