@@ -12,6 +12,9 @@
 namespace cidrel {
 namespace {
 
+// The error number if the local wall clock must not be used.
+constexpr int kWrongClockErrorNumber = ETIME;
+
 struct ExpiryArguments {
   bench::ClientOptions client;
   uint64_t holds_per_second = 120'000;
@@ -27,7 +30,7 @@ class TickSource {
     const Duration forward_jump = reading_.get_min_offset() - previous.get_max_offset();
     const Duration backward_jump = previous.get_min_offset() - reading_.get_max_offset();
     if (std::max(forward_jump, backward_jump) <= kMaxJump)
-      return static_cast<uint64_t>((reading_.wall_time + correction) / 1s);
+      return static_cast<uint64_t>(std::max(reading_.wall_time + correction, 0ns) / 1s);
     return Error{
         fmt::format("the clock has jumped {} by {} s", forward_jump > kMaxJump ? "forward" : "back",
                     std::max(forward_jump, backward_jump) / 1s),
@@ -130,19 +133,17 @@ class HoldExpirer {
 // Runs rounds through the proxies of a ProxySurvey, which it repeats once all of them have failed.
 class ExpirySession {
  public:
-  explicit ExpirySession(const bench::ClientOptions& options) : options_(options) {}
+  explicit ExpirySession(const ExpiryArguments& arguments) : arguments_(arguments) {}
 
   const HoldExpirer& get_expirer() const { return expirer_; }
+  const ProxySurvey& get_survey() const { return survey_; }
   bool has_reached_cluster() const { return !cluster_id_.empty(); }
 
-  // An Error has the number of survey_proxies(), or one that every proxy of the survey has given.
+  // An Error has kWrongClockErrorNumber, the number of survey_proxies(), or one that every proxy
+  // of the survey has given.
   Status run_round(size_t next_count) {
-    if (survey_.clients.empty() || read_monotonic_time() >= next_survey_time_) {
-      survey_ = {};
-      CIDREL_ASSIGN_OR_RETURN(survey_, survey_proxies(options_, cluster_id_));
-      if (read_monotonic_time() >= next_survey_time_) expirer_.retry_stuck_holds();
-      next_survey_time_ = read_monotonic_time() + kSurveyInterval;
-    }
+    if (survey_.clients.empty() || read_monotonic_time() >= next_survey_time_)
+      CIDREL_RETURN_IF_ERROR(repeat_survey());
     std::vector<Error> errors;
     for (; !survey_.clients.empty(); survey_.clients.erase(survey_.clients.begin())) {
       CIDREL_ASSIGN_OR_RETURN(const uint64_t tick, ticks_.read_tick(survey_.clock_correction));
@@ -158,12 +159,32 @@ class ExpirySession {
   }
 
  private:
+  Status repeat_survey() {
+    survey_ = {};
+    CIDREL_ASSIGN_OR_RETURN(survey_, survey_proxies(arguments_.client, cluster_id_));
+    const MonotonicTime now = read_monotonic_time();
+    if (now >= next_survey_time_) expirer_.retry_stuck_holds();
+    const size_t contradiction_count = survey_.contradictions.size();
+    const bool is_undecided = contradiction_count > 0 && !survey_.is_clock_confirmed();
+    next_survey_time_ = now + (is_undecided ? kUndecidedSurveyInterval : kSurveyInterval);
+    // Once the clock is confirmed, TickSource watches it, and a difference is the proxies' error.
+    was_clock_confirmed_ |= survey_.is_clock_confirmed();
+    const bool is_refuted = arguments_.exits_when_idle
+                                ? contradiction_count >= survey_.count_agreeing_proxies()
+                                : 2 * contradiction_count > survey_.listed_count;
+    if (was_clock_confirmed_ || !is_refuted) return {};
+    return Error{survey_.describe_contradictions(), kWrongClockErrorNumber};
+  }
+
   static constexpr Duration kSurveyInterval = 600s;
+  // A proxy with a slow clock delays every expiry until a majority outvotes it.
+  static constexpr Duration kUndecidedSurveyInterval = 5s;
   // A paused proxy is left after the first timeout. The others are for a slow cluster.
   static constexpr Duration kFirstTimeout = 2s;
   static constexpr Duration kMaxTimeout = 16s;
 
-  const bench::ClientOptions& options_;
+  const ExpiryArguments& arguments_;
+  bool was_clock_confirmed_ = false;
   std::string cluster_id_;
   ProxySurvey survey_;
   MonotonicTime next_survey_time_;
@@ -216,7 +237,7 @@ class FailurePolicy {
 Status expire_holds(const ExpiryArguments& arguments) {
   constexpr Duration kIdleDelay = 250ms;
   constexpr Duration kReportInterval = 5s;
-  ExpirySession session(arguments.client);
+  ExpirySession session(arguments);
   const HoldExpirer& expirer = session.get_expirer();
   FailurePolicy failures(arguments.exits_when_idle);
   const Duration time_per_hold = Duration(1s) / static_cast<int64_t>(arguments.holds_per_second);
@@ -240,6 +261,8 @@ Status expire_holds(const ExpiryArguments& arguments) {
     }
     const bool is_idle = expirer.get_due_count() == 0;
     failures.record_success(is_idle || expirer.get_released_count() > 0);
+    if (!session.get_survey().contradictions.empty())
+      failures.print_warning(session.get_survey().describe_contradictions());
     if (expirer.get_stuck_count() > 0) {
       failures.print_warning(fmt::format("LEDGER.EXPIRE does not release {} holds that are due",
                                          expirer.get_stuck_count()));

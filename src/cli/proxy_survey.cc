@@ -74,9 +74,9 @@ Result<ProxySurvey> survey_proxies(const bench::ClientOptions& options, std::str
   Result<bench::Endpoints> credentials = bench::load_credentials(options);
   if (!credentials) return Error{credentials.get_error().message, kRefusalErrorNumber};
 
-  ProxySurvey survey;
+  ProxySurvey survey{.listed_count = names->size()};
   std::vector<Error> errors;
-  std::vector<std::string> contradictions;
+  Duration min_offset{};
   for (const bench::ServerName& name : *names) {
     credentials->cluster_id = cluster_id;
     Result<bench::BlockingClient> client = create_client(*credentials, name);
@@ -87,22 +87,24 @@ Result<ProxySurvey> survey_proxies(const bench::ClientOptions& options, std::str
       continue;
     }
     cluster_id = client->get_endpoints().cluster_id;
-    if (offset->maximum < -kMaxClockDifference || offset->minimum > kMaxClockDifference) {
-      contradictions.push_back(
+    survey.clients.push_back(*std::move(client));
+    min_offset = std::min(min_offset, offset->maximum);
+    if (offset->maximum >= -kMaxClockDifference && offset->minimum <= kMaxClockDifference) {
+      survey.clock_correction = std::min(survey.clock_correction, offset->maximum);
+    } else {
+      survey.contradictions.push_back(
           fmt::format("{} s {} that of {}", std::chrono::abs(offset->minimum) / 1s,
                       offset->minimum < 0s ? "ahead of" : "behind", name.address));
-      continue;
     }
-    survey.clock_correction = std::min(survey.clock_correction, offset->maximum);
-    survey.clients.push_back(*std::move(client));
-  }
-  if (contradictions.size() > survey.clients.size()) {
-    return Error{fmt::format("the clock is {}, but the limit is {} s",
-                             fmt::join(contradictions, " and "), kMaxClockDifference / 1s),
-                 kWrongClockErrorNumber};
   }
   if (survey.clients.empty()) return combine_errors(errors);
+  if (!survey.is_clock_confirmed()) survey.clock_correction = min_offset;
   return survey;
+}
+
+std::string ProxySurvey::describe_contradictions() const {
+  return fmt::format("the clock is {}, but the limit is {} s", fmt::join(contradictions, " and "),
+                     kMaxClockDifference / 1s);
 }
 
 }  // namespace cidrel

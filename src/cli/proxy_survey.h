@@ -10,21 +10,25 @@ namespace cidrel {
 
 // The error number of a proxy's refusal that only an operator can end, such as WRONGPASS.
 inline constexpr int kRefusalErrorNumber = EACCES;
-// The error number if the local wall clock must not be used.
-inline constexpr int kWrongClockErrorNumber = ETIME;
 
 struct ProxySurvey {
   std::vector<bench::BlockingClient> clients;  // Connected; never empty.
-  // At most 0. The local wall time plus this is not known to be ahead of any of those proxies.
+  size_t listed_count = 0;                     // Of all proxies, with those that do not answer.
+  // One text for each proxy whose wall clock is far from the local one.
+  std::vector<std::string> contradictions;
+  // At most 0. The local wall time plus this is not known to be ahead of any proxy's. Those that
+  // contradict it do not count if is_clock_confirmed().
   Duration clock_correction{};
+
+  size_t count_agreeing_proxies() const { return clients.size() - contradictions.size(); }
+  bool is_clock_confirmed() const { return 2 * count_agreeing_proxies() > listed_count; }
+  std::string describe_contradictions() const;
 };
 
 // Reads the files of `options`, resolves each proxy's name, connects, and compares its wall clock
-// with the local one. It keeps the proxies of `cluster_id` whose clocks agree, and sets
-// `cluster_id` if that is empty.
+// with the local one. It keeps the proxies of `cluster_id`, and sets that if it is empty.
 //
-// Fails with kWrongClockErrorNumber if most of the proxies that answer contradict the local clock,
-// with EXDEV if all belong to another cluster, and with kRefusalErrorNumber if `options` are
+// Fails with EXDEV if all belong to another cluster, and with kRefusalErrorNumber if `options` are
 // invalid or all refuse the login.
 Result<ProxySurvey> survey_proxies(const bench::ClientOptions& options, std::string& cluster_id);
 

@@ -66,6 +66,36 @@ def test_slightly_fast_clock_yields_to_the_proxies(cluster):
     assert int(command[2]) < time.time() + 25
 
 
+def start_skewed_cluster(start_cluster, proxy_count, offset_s):
+    """The clock of proxy-0 has the offset."""
+    cluster = start_cluster("--replicas", 1, "--proxies", proxy_count, "--enable-faults")
+    cluster.run_with_config("fault", "clock", "proxy-0", "--offset-us", offset_s * 10**6)
+    client = cluster.connect_client()
+    wait_until(lambda: abs(client.info()["server_time_usec"] / 10**6 - time.time()) > 1000)
+    return cluster
+
+
+def test_tied_vote_uses_the_earliest_clock(start_cluster):
+    cluster = start_skewed_cluster(start_cluster, 2, -3000)
+    client = cluster.connect_client(1)
+    open_hold(client, "due")
+    open_hold(client, "disputed", int(time.time()) - 1000)
+    assert cluster.run_with_config("expire-holds", "--once", check=False).returncode == 3
+    with start_expiry("--config", cluster.config_path) as process:
+        assert process.stdout.readline() == "released 1 holds in total\n"
+    assert is_open(client, "disputed")
+
+
+def test_skewed_proxy_that_answers_alone_does_not_end_it(start_cluster):
+    cluster = start_skewed_cluster(start_cluster, 3, 3000)
+    for name in "proxy-1", "proxy-2":
+        cluster.stop_node(name)
+    open_hold(cluster.connect_client(), "due")
+    with start_expiry("--config", cluster.config_path) as process:
+        assert process.stdout.readline() == "released 1 holds in total\n"
+        assert "behind that of" in process.stderr.readline()
+
+
 def test_start_during_an_outage_waits_for_the_proxy(cluster):
     open_hold(cluster.connect_client(), "due")
     cluster.stop_node("proxy-0")
