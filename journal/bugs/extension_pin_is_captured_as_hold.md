@@ -4,7 +4,7 @@
 - **Symptom:** `LEDGER.CAPTURE note 100` moved the funds of another client's hold.
 - **Cause:** `find_hold` inferred the kind of a pinned value from its bytes.
 - **Fix:** From cluster version 3 on, a proxy puts `kExtensionMarker` before each write of an extension. What such a
-  write pins has a bit in its record, and `find_base_pinned`, which the ledger uses, skips it.
+  write pins has a mark in its record, and `find_base_pinned`, which the ledger uses, skips it.
 - **Cost:** One byte for each such write. Values that were pinned before `upgrade finalize` stay ambiguous.
 - **Rejected:** A batch attribute or a control entry. The history has neither, so a restore could not tell which rule
   applied to a write. See [the versions](../exact-since.md).

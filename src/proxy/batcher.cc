@@ -58,8 +58,8 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
       tail_handler_(std::move(tail_handler)),
       stream_id_increment_(options.stream_id_increment),
       last_stream_id_(first_stream_id),
-      // The largest attributes, so that every admitted command fits a batch of any version.
-      empty_batch_({.program = kBuiltinProgram + 1, .has_exact_since = true}),
+      // Every release admits the same commands. has_capacity_for() makes room for later attributes.
+      empty_batch_({.program = kBuiltinProgram + 1}),
       builder_(attributes_) {}
 
 void Batcher::set_logged_program(ProgramFingerprint program) {
@@ -344,8 +344,12 @@ void Batcher::unindex_request(Request& request) {
 }
 
 bool Batcher::has_capacity_for(const Request& request) const {
-  return builder_.has_capacity_for(*request.spec, request.bytes.size(), kMaxPayloadBytes,
-                                   kMaxResultBytes);
+  // Without a submitted command, the connection's segment has no gap. In those bytes, the largest
+  // command has room for its marker and for BatchAttributes::has_exact_since.
+  const size_t unused_bytes = request.connection->submitted_count == 0 ? sizeof(SegmentGap) : 0;
+  const size_t marker_bytes = marked_opcodes_[request.spec->opcode] ? sizeof(kExtensionMarker) : 0;
+  return builder_.has_capacity_for(*request.spec, marker_bytes + request.bytes.size(),
+                                   kMaxPayloadBytes + unused_bytes, kMaxResultBytes);
 }
 
 bool Batcher::begin_segment(Connection& connection) {

@@ -1,5 +1,7 @@
 #include "replica/bootstrap_record.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "base/member_slot.h"
 #include "disk/block_file.h"
@@ -50,8 +52,21 @@ Result<BootstrapRecord> BootstrapRecord::open(FileSystem& file_system, const std
                       mismatch);
   }
   const std::vector<ArgumentLayout> layouts = list_argument_layouts(state_machine);
-  for (const ClusterSetting& setting : stored) {
-    const auto types = find_layout_conflict({setting.name, setting.value}, layouts);
+  uint32_t enabled_version = 1;
+  for (const ClusterSetting& setting : settings)
+    enabled_version = std::max(enabled_version, setting.min_execution_version);
+  // No entry has an option that was never enabled, so this program's declaration replaces it.
+  const size_t abandoned_count =
+      std::erase_if(record.stored_settings_, [&](const ClusterSetting& setting) {
+        const ArgumentLayout layout{setting.name, setting.value};
+        return get_layout_version(layout) > enabled_version &&
+               std::ranges::none_of(layouts, [&](const ArgumentLayout& own) {
+                 return own.name == layout.name && own.types == layout.types;
+               });
+      });
+  for (const ClusterSetting& setting : record.stored_settings_) {
+    const auto types =
+        find_layout_conflict({setting.name, setting.value}, layouts, enabled_version);
     if (!types) continue;
     return make_error(
         "{} was written with other arguments of a command: {}; restore them, and give "
@@ -64,7 +79,7 @@ Result<BootstrapRecord> BootstrapRecord::open(FileSystem& file_system, const std
   std::erase_if(settings, [&](const ClusterSetting& setting) {
     return std::ranges::count(record.stored_settings_, setting.name, &ClusterSetting::name) > 0;
   });
-  record.is_write_pending_ = !settings.empty();
+  record.is_write_pending_ = !settings.empty() || abandoned_count > 0;
   record.new_settings_ = std::move(settings);
   return record;
 }

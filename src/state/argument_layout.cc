@@ -4,13 +4,11 @@
 #include <charconv>
 
 #include "base/logging.h"
-#include "state/command_table.h"
 
 namespace cidrel {
 namespace {
 
 // The names and the texts are part of the disk format.
-constexpr std::string_view kVersionName = "max_execution_version";
 constexpr std::string_view kTrailingInfix = "_argument_";
 constexpr std::string_view kVersionInfix = " since execution version ";
 
@@ -38,8 +36,10 @@ void add_argument_layouts(const std::vector<CommandSpec>& commands, const std::s
       if (argument.is_optional() &&
           std::ranges::count(command.arguments, argument.keyword, &ArgumentSpec::keyword) == 1) {
         layouts.push_back({fmt::format("{}_keyword_{}", name, argument.keyword),
-                           argument.is_trailing() ? fmt::format("as argument {}", index)
-                                                  : fmt::format("as field {}", words.size())});
+                           argument.is_trailing()
+                               ? fmt::format("as argument {}{}{}", index, kVersionInfix,
+                                             argument.min_execution_version)
+                               : fmt::format("as field {}", words.size())});
       }
       if (argument.is_trailing()) {
         layouts.push_back(
@@ -58,42 +58,39 @@ std::string_view remove_version(std::string_view types) {
   return types.substr(0, types.find(kVersionInfix));
 }
 
-// Parses the last word of `types`.
-uint32_t parse_version(std::string_view types) {
-  types.remove_prefix(types.rfind(' ') + 1);
-  uint32_t version = 0;
-  std::from_chars(types.begin(), types.end(), version);
-  return version;
-}
-
 }  // namespace
 
 std::vector<ArgumentLayout> list_argument_layouts(const StateMachine& state_machine) {
   std::vector<ArgumentLayout> layouts;
   add_argument_layouts(state_machine.list_commands(), "opcode_", layouts);
-  layouts.push_back({std::string(kVersionName),
-                     std::to_string(CommandTable(state_machine).get_max_execution_version())});
   return layouts;
 }
 
+uint32_t get_layout_version(const ArgumentLayout& layout) {
+  const std::string_view types = layout.types;
+  const size_t infix_index = types.find(kVersionInfix);
+  uint32_t version = 1;
+  if (infix_index != std::string_view::npos)
+    std::from_chars(types.data() + infix_index + kVersionInfix.size(), types.end(), version);
+  return version;
+}
+
 std::optional<std::string> find_layout_conflict(const ArgumentLayout& stored,
-                                                std::span<const ArgumentLayout> layouts) {
+                                                std::span<const ArgumentLayout> layouts,
+                                                uint32_t enabled_version) {
   const auto find_layout = [&](std::string_view name) {
     const auto layout = std::ranges::find(layouts, name, &ArgumentLayout::name);
     return layout == layouts.end() ? nullptr : &*layout;
   };
-  if (stored.name == kVersionName) return std::nullopt;
   if (const ArgumentLayout* layout = find_layout(stored.name)) {
     if (remove_version(layout->types) == remove_version(stored.types)) return std::nullopt;
     return layout->types;
   }
-  // A program that returns from an upgrade lacks the options of the version that was never enabled.
   const size_t infix_index = stored.name.rfind(kTrailingInfix);
-  const ArgumentLayout* version = find_layout(kVersionName);
   const bool is_removed_option =
       infix_index != std::string::npos &&
       find_layout(std::string_view(stored.name).substr(0, infix_index)) != nullptr &&
-      version != nullptr && parse_version(stored.types) <= parse_version(version->types);
+      get_layout_version(stored) <= enabled_version;
   return is_removed_option ? std::optional<std::string>("none") : std::nullopt;
 }
 

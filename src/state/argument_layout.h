@@ -20,9 +20,14 @@ struct ArgumentLayout {
 
 std::vector<ArgumentLayout> list_argument_layouts(const StateMachine& state_machine);
 
+// The execution version from which a command may depend on `layout`.
+uint32_t get_layout_version(const ArgumentLayout& layout);
+
 // If a program with `layouts` would misread the commands that were written under `stored`, returns
-// what it has in place of `stored.types`.
+// what it has in place of `stored.types`. An option above `enabled_version` may be absent, as after
+// the rollback of an upgrade.
 std::optional<std::string> find_layout_conflict(const ArgumentLayout& stored,
-                                                std::span<const ArgumentLayout> layouts);
+                                                std::span<const ArgumentLayout> layouts,
+                                                uint32_t enabled_version);
 
 }  // namespace cidrel

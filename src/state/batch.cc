@@ -27,8 +27,8 @@ BatchBuilder::BatchBuilder(const BatchAttributes& attributes) : payload_(kBatchH
 bool BatchBuilder::has_capacity_for(const CommandSpec& spec, size_t command_bytes,
                                     size_t max_payload_bytes, size_t max_result_bytes) const {
   constexpr size_t kMaxOverheadBytes = 1 + kStreamSegmentBytes + sizeof(SegmentGap) + 1 +
-                                       kNewIdProofBytes + kMaxLengthPrefixBytes +
-                                       sizeof(kExtensionMarker) + 1 + kBatchTrailerBytes;
+                                       kNewIdProofBytes + kMaxLengthPrefixBytes + 1 +
+                                       kBatchTrailerBytes;
   return payload_.size() + kMaxOverheadBytes + command_bytes <= max_payload_bytes &&
          result_bytes_ + get_max_result_bytes(spec) <= max_result_bytes;
 }

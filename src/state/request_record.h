@@ -29,9 +29,6 @@ struct PinnedRecord {
 
 namespace internal {
 
-// In the stored position of a PinnedRecord.
-inline constexpr uint64_t kExtensionPinBit = uint64_t{1} << 62;
-
 // Writes `value`, with a low bit that tells whether `superseded_position` follows.
 inline void write_positions(uint64_t value, Position superseded_position, AppendBuffer& output) {
   const bool is_reuse = superseded_position != Position{};
@@ -66,13 +63,17 @@ inline RequestRecord decode_index_record(const DedupRecord& encoded) {
   return record;
 }
 
-// The result points into `buffer`.
+// The result points into `buffer`. With `has_extension_pin`, the last varint of the positions ends
+// with a redundant zero byte. Neither position is 0, so no other record does, and release 0.4.0
+// reads the same values.
 inline ByteView encode_pinned_record(const RequestRecord& request, ByteView value,
                                      AppendBuffer& buffer) {
   buffer.clear();
-  internal::write_positions(
-      request.position.value | (request.has_extension_pin ? internal::kExtensionPinBit : 0),
-      request.superseded_position, buffer);
+  internal::write_positions(request.position.value, request.superseded_position, buffer);
+  if (request.has_extension_pin) [[unlikely]] {
+    buffer.get_data()[buffer.get_size() - 1] |= '\x80';
+    buffer.append_value('\0');
+  }
   buffer.append_value(request.fingerprint);
   buffer.append_with_length(request.elements);
   buffer.append(value);
@@ -82,9 +83,9 @@ inline ByteView encode_pinned_record(const RequestRecord& request, ByteView valu
 inline PinnedRecord decode_pinned_record(ByteView encoded) {
   PinnedRecord record;
   ByteReader reader(encoded);
-  const uint64_t position = internal::read_positions(reader, record.request.superseded_position);
-  record.request.position = {position & ~internal::kExtensionPinBit};
-  record.request.has_extension_pin = (position & internal::kExtensionPinBit) != 0;
+  record.request.position = {internal::read_positions(reader, record.request.superseded_position)};
+  record.request.has_extension_pin =
+      encoded.substr(0, encoded.size() - reader.get_remainder().size()).ends_with('\0');
   reader.read(record.request.fingerprint, record.request.elements);
   record.value = reader.get_remainder();
   return record;

@@ -19,7 +19,8 @@ Status StateIdentity::check_manifest(const Manifest& manifest) const {
         EPROTO};
   }
   for (const ArgumentLayout& stored : manifest.argument_layouts) {
-    const std::optional<std::string> types = find_layout_conflict(stored, argument_layouts);
+    // A manifest does not record whether a later version was enabled.
+    const std::optional<std::string> types = find_layout_conflict(stored, argument_layouts, 1);
     if (!types) continue;
     return Error{fmt::format("the checkpoint was written with other arguments of a command: it has "
                              "{} {}, but this program has {}; restore them, and give the changed "

@@ -153,6 +153,20 @@ TEST_F(MarkedExtensionPinTest, ValueThatSpellsAnOpenHoldIsNoHold) {
   EXPECT_EQ(run_line("LEDGER.CAPTURE capture hold 100"), "ok 0 0");
 }
 
+TEST(PinnedRecordTest, ExtensionPinKeepsThePositionsThatEarlierReleasesRead) {
+  for (const Position superseded_position : {Position{}, Position{3}}) {
+    AppendBuffer buffer;
+    const ByteView encoded =
+        encode_pinned_record({{11}, 7, "reply", superseded_position, true}, "value", buffer);
+    EXPECT_TRUE(decode_pinned_record(encoded).request.has_extension_pin);
+    ByteReader reader(encoded);
+    Position stored_position;
+    EXPECT_EQ(internal::read_positions(reader, stored_position), 11U);
+    EXPECT_EQ(stored_position, superseded_position);
+    EXPECT_EQ(reader.get_remainder(), encode_values(uint64_t{7}, ByteView("reply")) + "value");
+  }
+}
+
 TEST_F(MarkedExtensionPinTest, RetryWithTheMarkerIsTheSameCommand) {
   ASSERT_EQ(run_line("EXTENSION.PIN note text"), "ok");
   EXPECT_EQ(run_marked_line("EXTENSION.PIN note text"), "1 ok");

@@ -142,6 +142,10 @@ TEST(OversizedCommandTest, CommandOrReplyThatExceedsAnEmptyBatchGetsAnError) {
               StartsWith("-ERR LARGE.WRITE is too large"));
   EXPECT_THAT(get_immediate_reply({"LARGE.READ"}), StartsWith("-ERR LARGE.READ is too large"));
   EXPECT_EQ(get_immediate_reply({"LARGE.WRITE", "id", value, value.substr(1024)}), "");
+  // The limit of release 0.4.0, whose acknowledged commands may be retried.
+  EXPECT_EQ(get_immediate_reply({"LARGE.WRITE", "id", value, value.substr(100)}), "");
+  EXPECT_THAT(get_immediate_reply({"LARGE.WRITE", "id", value, value.substr(99)}),
+              StartsWith("-ERR"));
 }
 
 class LoginIsolationTest : public ProxyFixture {

@@ -32,7 +32,8 @@ class BootstrapRecordTest : public testing::Test {
     ledger.arguments = std::move(arguments);
     EXPECT_TRUE(file_system_.create_directories("/data"));
     const ClusterSettings settings{
-        {.name = "request_id_key_fingerprint", .value = key_fingerprint_, .is_permanent = true}};
+        {.name = "request_id_key_fingerprint", .value = key_fingerprint_, .is_permanent = true},
+        {.name = "command_fingerprint_n", .min_execution_version = execution_version_}};
     Result<BootstrapRecord> record =
         BootstrapRecord::open(file_system_, "/data", settings, ledger, 1);
     if (!record) return record.get_error().message;
@@ -42,6 +43,7 @@ class BootstrapRecordTest : public testing::Test {
   }
 
   std::string key_fingerprint_ = "original";
+  uint32_t execution_version_ = 2;
   simulation::Scheduler scheduler_;
   simulation::SimulatedFileSystem file_system_{scheduler_};
 };
@@ -96,6 +98,20 @@ TEST_F(BootstrapRecordTest, AcceptsTheProgramFromBeforeAnOptionOfALaterVersion) 
   ASSERT_EQ(start_replica({kKey}, true), "");
   ASSERT_EQ(start_replica({kKey, {"ttl", ArgumentType::kInteger, 0, 64, "TTL", 0, 9}}), "");
   EXPECT_EQ(start_replica({kKey}), "");
+  execution_version_ = 9;
+  EXPECT_EQ(start_replica({kKey}), "");
+}
+
+TEST_F(BootstrapRecordTest, OptionBindsOnlyOnceItsVersionIsEnabled) {
+  const auto declare_ttl = [](ArgumentType type) {
+    return ArgumentSpec{"ttl", type, 0, 64, "TTL", 0, 3};
+  };
+  ASSERT_EQ(start_replica({kKey, declare_ttl(ArgumentType::kInteger)}, true), "");
+  EXPECT_EQ(start_replica({kKey, declare_ttl(ArgumentType::kBytes)}), "");
+  execution_version_ = 3;
+  EXPECT_NE(start_replica({kKey, declare_ttl(ArgumentType::kInteger)}), "");
+  EXPECT_NE(start_replica({kKey}), "");
+  EXPECT_EQ(start_replica({kKey, declare_ttl(ArgumentType::kBytes)}), "");
 }
 
 }  // namespace
