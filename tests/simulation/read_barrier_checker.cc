@@ -30,7 +30,9 @@ void ReadBarrierChecker::sample_next_replica() {
   if (samples_.empty()) voters_ = cluster_.get_membership().list_voter_slots();
   const ReplicaHost& replica = cluster_.get_replica(voters_[samples_.size()]);
   ReplicaProgress& sample = samples_.emplace_back();
-  if (ReplicaNode* node = replica.get_node()) {
+  // The command ignores a replica that reports other voters.
+  if (ReplicaNode* node = replica.get_node();
+      node && replica.get_membership().list_voter_slots() == voters_) {
     const StateSummary& summary = node->get_application().get_committed_summary();
     sample = {replica.get_status(), summary.point.index};
     sample.status.commit_position = summary.position;
