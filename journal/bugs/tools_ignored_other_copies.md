@@ -19,6 +19,10 @@ have in the forced generation, so every check precedes the first change. It forc
 the seal. `confirm-disk`, `member remove` and `set-voters` compare each other member's committed prefix with the voters' logs,
 by length and hash.
 
+If the kept log reaches a member's entries after a gap, by hash, the command copies them to the source, which appends them to the
+new log (`AcceptedLossKeepsTheEntriesAfterAGapThatItsSourceFills`). Otherwise the plan lists them. Letting that member fill its gap
+instead was rejected: a restarting disk may not be written.
+
 A tester then found three mistakes in the fix. A replica that awaited `member add` counted as loading. `--voters` took an unconfirmed
 bare majority for one that serves, so no advised command was accepted. A pending voter was called already confirmed.
 

@@ -3,6 +3,7 @@
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/forced_voters.h"
+#include "cli/gap_entries.h"
 #include "cli/loss_report.h"
 #include "cli/member_survey.h"
 #include "clock/software_clock.h"
@@ -166,10 +167,15 @@ Result<LossPlan> compute_plan(AdminClient& client, const Config& config,
   return plan;
 }
 
+struct ReviewedPlan {
+  LossPlan plan;
+  uint64_t gap_page_count = 0;  // See KeptGapEntries.
+};
+
 // Makes every check, and prints the plan. No member gives anything up.
-Result<LossPlan> review_plan(const AcceptLossArguments& arguments, const MemberSurvey& survey,
-                             const Config& config, const ReplicaStatuses& statuses,
-                             const CheckpointDamages& damages) {
+Result<ReviewedPlan> review_plan(const AcceptLossArguments& arguments, const MemberSurvey& survey,
+                                 const Config& config, const ReplicaStatuses& statuses,
+                                 const CheckpointDamages& damages) {
   AdminClient& client = survey.get_admin_client();
   if (const auto source = choose_damaged_checkpoint(statuses, damages))
     return check_checkpoint_is_usable(config, damages, *source).get_error();
@@ -178,12 +184,21 @@ Result<LossPlan> review_plan(const AcceptLossArguments& arguments, const MemberS
   CIDREL_RETURN_IF_ERROR(check_omitted_members(survey, config, statuses));
   print_plan(config, statuses, source);
   CIDREL_RETURN_IF_ERROR(check_checkpoint_is_usable(config, damages, source));
-  print_losses(survey, statuses, source, plan.commit_point);
+  CIDREL_ASSIGN_OR_RETURN(
+      const std::optional<KeptGapEntries> gap_entries,
+      copy_gap_entries(survey, config.replicas[source], *statuses[source], arguments.is_confirmed));
+  ReplicaStatuses extended_statuses = statuses;
+  if (gap_entries) {
+    fmt::print("It would add the batches through index {} that {} holds after a gap in its log.\n",
+               gap_entries->last_index, gap_entries->holder_name);
+    extended_statuses[source]->last_index = gap_entries->last_index;
+  }
+  print_losses(survey, extended_statuses, source, plan.commit_point);
   CIDREL_RETURN_IF_ERROR(print_history_losses(client, config, statuses, source));
   CIDREL_RETURN_IF_ERROR(
       bind_plan_to_preview(client, config, statuses, source, arguments.is_confirmed));
   CIDREL_RETURN_IF_ERROR(require_confirmation(arguments));
-  return plan;
+  return ReviewedPlan{std::move(plan), gap_entries ? gap_entries->page_count : 0};
 }
 
 Status accept_loss(const AcceptLossArguments& arguments) {
@@ -209,15 +224,18 @@ Status accept_loss(const AcceptLossArguments& arguments) {
                                                : member.status);
     damages.push_back(parse_checkpoint_damage(member.fields));
   }
-  CIDREL_ASSIGN_OR_RETURN(const LossPlan plan,
+  CIDREL_ASSIGN_OR_RETURN(const ReviewedPlan reviewed,
                           review_plan(arguments, survey, config, statuses, damages));
+  const LossPlan& plan = reviewed.plan;
   const ReplicaIndex source = get_plan_source(config, plan);
 
   // The source goes first: if it refuses, no other replica has given anything up.
   nlohmann::json request = forced ? make_membership_request(*forced) : nlohmann::json::object();
   request["view"] = plan.view.value;
   add_lineage_fields(plan.lineage, request);
-  CIDREL_RETURN_IF_ERROR(send_plan(client, config.replicas[source], request));
+  nlohmann::json source_request = request;
+  source_request["gap_page_count"] = reviewed.gap_page_count;
+  CIDREL_RETURN_IF_ERROR(send_plan(client, config.replicas[source], source_request));
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     if (index == source || !statuses[index]) continue;
     const NodeConfig& replica = config.replicas[index];

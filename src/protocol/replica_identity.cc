@@ -6,6 +6,27 @@
 #include "protocol/replica.h"
 
 namespace cidrel {
+namespace {
+
+// Fails unless `pages` continue the replica's log.
+Result<std::vector<LogPageEntry>> decode_later_entries(const ReplicaContext& context,
+                                                       const std::vector<LogPage>& pages) {
+  std::vector<LogPageEntry> entries;
+  LogPoint last = context.log.get_point(context.log.get_last_index());
+  for (const LogPage& page : pages) {
+    const std::optional<std::vector<LogPageEntry>> decoded = page.decode_entries();
+    if (!decoded || decoded->empty() || decoded->front().point.key <= last.key ||
+        extend_point(last, decoded->front().point.key) != decoded->front().point) {
+      return make_error("the plan's entries do not continue index {} of {}; repeat the command",
+                        last.index, describe_replica(context.self));
+    }
+    entries.insert(entries.end(), decoded->begin(), decoded->end());
+    last = entries.back().point;
+  }
+  return entries;
+}
+
+}  // namespace
 
 LogId Replica::get_stored_log_id() const {
   const bool is_verified = context_.state != ReplicaState::kDiverged &&
@@ -117,6 +138,8 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   }
   // Their tokens would confirm a rollback to the ShutdownRecord, and so revive the replaced log.
   if (find_awaited_shutdown_peers() != 0) return describe_missing_shutdown_peer(context_.self);
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<LogPageEntry> later_entries,
+                          decode_later_entries(context_, plan.gap_pages));
   log_event(LogLevel::kWarning, "loss_accepted",
             "the operator accepts a loss; new log_id {:?}, new view {}",
             format_log_id(plan.lineage.id), plan.view);
@@ -130,7 +153,7 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
     context_.metadata.clear_shutdown_record();  // The peers replace their tokens with the LogId.
   }
   start_view_change(plan.view);
-  if (context_.get_leader() == context_.self) view_change_->start_with_own_log();
+  if (context_.get_leader() == context_.self) view_change_->start_with_own_log(later_entries);
   return {};
 }
 

@@ -62,6 +62,10 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::confirm_disk, this));
     runtime.register_admin_method("get_log_hash",
                                   std::bind_front(&ReplicaService::get_log_hash, this));
+    runtime.register_admin_method("read_gap_page",
+                                  std::bind_front(&ReplicaService::read_gap_page, this));
+    runtime.register_admin_method("stage_gap_page",
+                                  std::bind_front(&ReplicaService::stage_gap_page, this));
     runtime.register_admin_method("preview_loss",
                                   std::bind_front(&ReplicaService::preview_loss, this));
     runtime.register_admin_method("accept_loss",
@@ -218,10 +222,49 @@ class ReplicaService final : public NodeService {
                  std::exchange(previewed_source_, request.value("source", previewed_source_))}};
   }
 
+  Result<json> read_gap_page(const json& request) {
+    constexpr uint64_t kPageBytes = 256 << 10;
+    const LogPoint point{.index = {request.at("index").get<uint64_t>()},
+                         .hash = {.low = request.at("low"), .high = request.at("high")}};
+    CIDREL_ASSIGN_OR_RETURN(const LogPage page,
+                            node_.get_replica().get_gap_suffix().read_page(point, kPageBytes));
+    const Bytes encoded = encode_values(page.range, page.entries);
+    const LogPoint& last = page.range.last;
+    return json{
+        {"page", std::vector<uint8_t>(encoded.begin(), encoded.end())},
+        {"last", {{"index", last.index.value}, {"low", last.hash.low}, {"high", last.hash.high}}}};
+  }
+
+  Result<json> stage_gap_page(const json& request) {
+    const auto encoded = request.at("page").get<std::vector<uint8_t>>();
+    const Bytes bytes(encoded.begin(), encoded.end());
+    const uint64_t page_index = request.at("page_index");
+    LogPage page;
+    if (page_index > gap_pages_.size() || !ByteReader(bytes).read(page.range, page.entries))
+      return make_error("page {} is malformed, or does not follow {} pages", page_index,
+                        gap_pages_.size());
+    gap_pages_.resize(page_index);
+    gap_pages_.push_back(std::move(page));
+    return json::object();
+  }
+
+  Result<LossPlan> parse_plan_with_pages(const json& request) const {
+    LossPlan plan = parse_loss_plan(request);
+    const uint64_t page_count = request.value("gap_page_count", uint64_t{0});
+    if (page_count == 0) return plan;
+    if (page_count != gap_pages_.size()) {
+      return make_error("the plan has {} pages, but this process {}; repeat the command",
+                        page_count, gap_pages_.size());
+    }
+    plan.gap_pages = gap_pages_;
+    return plan;
+  }
+
   Result<json> accept_loss(const json& request) {
-    CIDREL_RETURN_IF_ERROR(
-        node_.get_generations().accept_loss(runtime_.read_clock(), parse_loss_plan(request)));
+    CIDREL_ASSIGN_OR_RETURN(const LossPlan plan, parse_plan_with_pages(request));
+    CIDREL_RETURN_IF_ERROR(node_.get_generations().accept_loss(runtime_.read_clock(), plan));
     previewed_source_.clear();
+    gap_pages_.clear();
     return json::object();
   }
 
@@ -239,9 +282,12 @@ class ReplicaService final : public NodeService {
 
   Result<json> force_membership(const json& request) {
     CIDREL_ASSIGN_OR_RETURN(const Membership membership, parse_membership_request(request));
-    CIDREL_RETURN_IF_ERROR(node_.get_generations().force_membership(
-        runtime_.read_clock(), membership,
-        request.contains("view") ? std::optional(parse_loss_plan(request)) : std::nullopt));
+    std::optional<LossPlan> plan;
+    if (request.contains("view")) {
+      CIDREL_ASSIGN_OR_RETURN(plan, parse_plan_with_pages(request));
+    }
+    CIDREL_RETURN_IF_ERROR(
+        node_.get_generations().force_membership(runtime_.read_clock(), membership, plan));
     return json::object();
   }
 
@@ -250,7 +296,8 @@ class ReplicaService final : public NodeService {
   ReplicaNode& node_;
   ExecutionThread& execution_thread_;
   BootstrapRecord& bootstrap_record_;
-  std::string previewed_source_;  // Of the last plan that accept-loss has shown.
+  std::string previewed_source_;    // Of the last plan that accept-loss has shown.
+  std::vector<LogPage> gap_pages_;  // From stage_gap_page().
   FileSystem& file_system_;
   bool has_id_loss_plan_file_ = false;
   DiskWaitReporter disk_wait_reporter_;

@@ -33,7 +33,7 @@ ViewChange::ViewChange(ReplicaContext& context)
   barrier_ = context_.wal.get_last_sequence();
 }
 
-void ViewChange::start_with_own_log() {
+void ViewChange::start_with_own_log(const std::vector<LogPageEntry>& later_entries) {
   const Metadata& metadata = context_.metadata.get();
   CIDREL_ASSERT(
       context_.get_leader() == context_.self && (metadata.view == View{} || !is_in_epoch()),
@@ -46,6 +46,10 @@ void ViewChange::start_with_own_log() {
     ++end_index;
   }
   stage_own_entries(context_, end_index);
+  for (const auto& [point, payload] : later_entries) {
+    if (extend_point(log.get_last_staged_point(), point.key) != point) break;
+    context_.log.stage(point.key, context_.pool->intern(point.key.batch_id, payload));
+  }
   // Founders follow the first view without installing it, and so assume the super-quorum.
   install_view(context_, 0);
   barrier_ = context_.wal.get_last_sequence();

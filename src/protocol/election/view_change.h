@@ -28,8 +28,8 @@ class ViewChange {
   explicit ViewChange(ReplicaContext& context);
 
   // Starts the view with the replica's whole log, without asking the others. This is safe only for
-  // the first view of an epoch, in which nothing can have committed.
-  void start_with_own_log();
+  // the first view of an epoch, in which nothing can have committed. `later_entries` follow it.
+  void start_with_own_log(const std::vector<LogPageEntry>& later_entries = {});
 
   void handle_log(ReplicaIndex source, const ViewChangeLog& log);
   void handle_sync(ReplicaIndex source, const Sync& sync);

@@ -21,6 +21,17 @@ bool GapSuffix::continues(const LogPoint& point) const {
   return hash == point.hash;
 }
 
+Result<LogPage> GapSuffix::read_page(const LogPoint& point, uint64_t max_bytes) const {
+  if (point.index >= get_last_index() || !continues(point))
+    return make_error("no entry after a gap continues the log through index {}", point.index);
+  LogPage page{{point, point, anchor_->view}};
+  for (size_t offset = point.index - anchor_->index;
+       offset < entries_.size() && page.entries.size() < max_bytes; ++offset) {
+    page.append_entry(entries_[offset].key, *entries_[offset].batch->payload);
+  }
+  return page;
+}
+
 uint64_t GapSuffix::sum_write_counts(const std::function<uint64_t(ByteView)>& count_writes) {
   for (; counted_entry_count_ < entries_.size(); ++counted_entry_count_)
     write_count_ += count_writes(*entries_[counted_entry_count_].batch->payload);

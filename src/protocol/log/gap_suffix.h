@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/result.h"
 #include "protocol/log/replica_log.h"
 
 namespace cidrel {
@@ -33,6 +34,9 @@ class GapSuffix {
   // Whether the suffix continues a log that ends at `point`.
   bool continues(const LogPoint& point) const;
 
+  // Returns the entries after `point`, about `max_bytes` of them. They need not be committed. Fails
+  // unless the suffix continues a log that ends there.
+  Result<LogPage> read_page(const LogPoint& point, uint64_t max_bytes) const;
   // The sum of `count_writes` over the entries' payloads. It visits each entry only once.
   uint64_t sum_write_counts(const std::function<uint64_t(ByteView)>& count_writes);
 

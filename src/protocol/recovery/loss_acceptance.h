@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/result.h"
+#include "protocol/log/log_page.h"
 #include "protocol/types/replica_status.h"
 
 namespace cidrel {
@@ -14,6 +15,8 @@ struct LossPlan {
   View view;  // The first of a new epoch. Its leader has the best remaining log.
   LogLineage lineage;
   LogIndex commit_point;  // The entries of that log through this index are known to be committed.
+  // For the leader: entries that follow its log, from another member's GapSuffix.
+  std::vector<LogPage> gap_pages;
 };
 
 // Returns the hash of the log of `replica` through `index`, which is from its commit point to its

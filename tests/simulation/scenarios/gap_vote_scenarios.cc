@@ -197,6 +197,38 @@ TEST_P(GapVoteScenario, CopyWhoseGapNoOtherCopyFillsAsksForAnAcceptedLoss) {
   ASSERT_TRUE(cluster_->accept_loss());
 }
 
+TEST_P(GapVoteScenario, AcceptedLossKeepsTheEntriesAfterAGapThatItsSourceFills) {
+  start_cluster_with_trimmed_log();
+  world_.run_for(200ms);
+  commit_after_gap();
+  get_replica(0).wipe_disk();
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).start();
+  get_network().isolate_hosts(get_replica_mask(2));
+  world_.run_for(1s);
+  const Replica& source = get_replica(1).get_node()->get_replica();
+  LossPlan plan{.view = Quorums(3).get_next_view_of(1, View{uint64_t{1} << kEpochShift}),
+                .lineage = {.id = make_log_id(1)}};
+  plan.lineage.add_replaced_log(source.get_log_id());
+  const GapSuffix& suffix = get_replica(2).get_node()->get_replica().get_gap_suffix();
+  for (LogPoint point = source.get_log().get_point(source.get_log().get_last_index());
+       point.index < suffix.get_last_index(); point = plan.gap_pages.back().range.last) {
+    const Result<LogPage> page = suffix.read_page(point, /*max_bytes=*/1);
+    ASSERT_TRUE(page);
+    plan.gap_pages.push_back(*page);
+  }
+  LossPlan broken_plan = plan;
+  broken_plan.gap_pages.erase(broken_plan.gap_pages.begin());
+  EXPECT_FALSE(get_replica(1).accept_loss(broken_plan));
+
+  verifies_history_ = false;
+  cluster_->mark_log_unrelated(plan.lineage.id);
+  ASSERT_TRUE(get_replica(1).accept_loss(plan));
+  plan.gap_pages.clear();
+  ASSERT_TRUE(get_replica(0).accept_loss(plan));
+  wait_until("the kept credits",
+             [&] { return get_replica(0).get_status().commit_position == Position{1005}; });
+}
+
 TEST_P(GapVoteScenario, RebootedReplicaDoesNotVote) {
   start_cluster_with_trimmed_log();
   drop_calls_of_replica_2();
