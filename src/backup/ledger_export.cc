@@ -1,32 +1,15 @@
 #include "backup/ledger_export.h"
 
 #include <fmt/compile.h>
-#include <sodium.h>
 
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "ledger/records.h"
+#include "node/json_text.h"
 
 namespace cidrel {
 namespace {
-
-// Returns a JSON string, or {"base64": ...} if `bytes` is not UTF-8.
-std::string format_json_bytes(ByteView bytes) {
-  const auto is_plain = [](char byte) {
-    return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\';
-  };
-  if (std::ranges::all_of(bytes, is_plain)) return fmt::format(FMT_COMPILE("\"{}\""), bytes);
-  using ErrorHandler = nlohmann::json::error_handler_t;
-  const nlohmann::json value = bytes;
-  std::string text = value.dump(-1, ' ', false, ErrorHandler::replace);
-  if (text == value.dump(-1, ' ', false, ErrorHandler::ignore)) return text;
-  text.resize(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL));
-  return fmt::format(
-      R"({{"base64":"{}"}})",
-      sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const uint8_t*>(bytes.data()),
-                        bytes.size(), sodium_base64_VARIANT_ORIGINAL));
-}
 
 // Converts the records of a table to the lines of three files.
 class LedgerFormatter {

@@ -79,7 +79,7 @@ Status set_voters(const MemberArguments& arguments) {
   CIDREL_RETURN_IF_ERROR(client.prepare_voters(next, arguments.allows_absent_voters));
   if (!std::ranges::is_permutation(names, list_member_names(current.voters))) {
     CIDREL_RETURN_IF_ERROR(check_learners_hold_no_more(arguments.config_path, ""));
-    CIDREL_RETURN_IF_ERROR(client.commit_change(std::move(next)));
+    CIDREL_RETURN_IF_ERROR(client.commit_change(std::move(next), arguments.allows_absent_voters));
   }
   return print_members(current);
 }

@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kChangePollInterval = 20ms;
 constexpr Duration kSealTimeout = 15s;
 constexpr Duration kMemberProgressTimeout = 30s;
+// A member that is cut off from the others still answers the command.
+constexpr Duration kMemberStallTimeout = 5s;
 
 Config replace_replicas(Config config, const std::vector<Member>& members) {
   config.replicas = list_member_configs(config, members);
@@ -44,10 +46,11 @@ std::optional<Membership> fetch_membership(AdminClient& client, const Config& co
   return choose_current_report(reports)->membership;
 }
 
-// Fails if one of `voters`, or a proxy, cannot reach more than `max_absent_count` of `voters`.
+// Fails if one of `voters`, or a proxy, cannot reach more than `max_absent_count` of `targets`.
 // Learners exchange no message before the seal. A node that is not ready is not asked.
 Status check_voters_are_reachable(AdminClient& client, const Config& config,
-                                  const std::vector<Member>& voters, size_t max_absent_count) {
+                                  const std::vector<Member>& voters,
+                                  const std::vector<Member>& targets, size_t max_absent_count) {
   const std::vector<std::string> voter_names = list_member_names(voters);
   std::vector<NodeConfig> callers;
   for (const SurveyedNode& node : survey_cluster(client, config, kStatusTimeout)) {
@@ -57,7 +60,7 @@ Status check_voters_are_reachable(AdminClient& client, const Config& config,
     }
   }
   std::vector<std::vector<std::string>> failures(callers.size());
-  for (const std::string& name : voter_names) {
+  for (const std::string& name : list_member_names(targets)) {
     const auto answers =
         client.call_all(callers, "reach_member", {{"name", name}}, 2 * kPeerCallTimeout);
     for (size_t index = 0; index < callers.size(); ++index) {
@@ -128,8 +131,15 @@ Status MembershipClient::prepare_voters(const Membership& next, bool allows_abse
     return next.find_member(member.name) || !is_node_reachable(fetch_statuses({member}).front());
   });
   Status status = wait_until_ready(next.voters, max_absent_count, list_member_names(removed));
-  if (status && next.list_voter_slots() != membership_.list_voter_slots())
-    status = check_voters_are_reachable(*client_, config_, next.voters, max_absent_count);
+  if (status && next.list_voter_slots() != membership_.list_voter_slots()) {
+    status =
+        check_voters_are_reachable(*client_, config_, next.voters, next.voters, max_absent_count);
+    // Only a majority of the previous voters is sure to include one that has the seal.
+    if (status) {
+      status = check_voters_are_reachable(*client_, config_, next.voters, membership_.voters,
+                                          membership_.voters.size() / 2);
+    }
+  }
   if (!status) return make_error("nothing was changed: {}", status.get_error().message);
   return {};
 }
@@ -144,11 +154,13 @@ Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
     std::vector<std::string> absences;
     std::vector<std::string> waits;
     std::string progress;
+    bool lacks_history = false;
     for (const nlohmann::json& status : fetch_statuses(members)) {
       const bool is_in_generation = status.value("generation", 0U) >= membership_.get_generation();
       for (const std::string& holder :
            status.value("history_gap_holders", std::vector<std::string>())) {
         if (std::ranges::count(removed_names, holder) == 0) continue;
+        lacks_history = true;
         waits.push_back(fmt::format("{}: it lacks log entries that {} may have",
                                     status.value("name", ""), holder));
       }
@@ -171,6 +183,11 @@ Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
     }
     if (waits.empty()) return {};
     if (std::exchange(previous_progress, progress) != progress) progress_time = now;
+    if (now > progress_time + kMemberStallTimeout && !lacks_history &&
+        absences.size() + waits.size() <= max_absent_count) {
+      fmt::print(stderr, "going on without {}\n", fmt::join(waits, "; "));
+      return {};
+    }
     if (now > progress_time + kMemberProgressTimeout) {
       return make_error("no progress for {} s at {}", kMemberProgressTimeout / 1s,
                         fmt::join(waits, "; "));
@@ -218,15 +235,18 @@ void MembershipClient::update_addresses(Membership& membership) const {
   }
 }
 
-Status MembershipClient::commit_change(Membership next) {
+Status MembershipClient::commit_change(Membership next, bool allows_absent_voters) {
   update_addresses(next);
   const std::vector<Member> voters = collect_tokens(next);
   if (2 * voters.size() < next.voters.size()) {
     return make_error("nothing was changed: {} of {} voters answer, which could not serve",
                       voters.size(), next.voters.size());
   }
+  const bool keeps_voters = next.list_voter_slots() == membership_.list_voter_slots();
+  const size_t max_absent_count =
+      allows_absent_voters || keeps_voters ? voters.size() - (next.voters.size() / 2 + 1) : 0;
   CIDREL_RETURN_IF_ERROR(propose_until_committed(next));
-  if (const Status status = wait_until_ready(voters, 0); !status) {
+  if (const Status status = wait_until_ready(voters, max_absent_count); !status) {
     return make_error("the change has committed as generation {}, but not all voters serve: {}",
                       next.get_generation(), status.get_error().message);
   }

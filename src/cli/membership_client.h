@@ -27,10 +27,11 @@ class MembershipClient {
 
   std::vector<nlohmann::json> fetch_statuses(const std::vector<Member>& members) const;
   // Waits until the voters of `next` have the log and the history. With `allows_absent_voters`, a
-  // minority of them may be unreachable.
+  // minority of them may be unreachable, or make no progress.
   Status prepare_voters(const Membership& next, bool allows_absent_voters) const;
-  // Commits the seal that begins `next`, and waits until its reachable voters serve.
-  Status commit_change(Membership next);
+  // Commits the seal that begins `next`, and waits until its reachable voters serve. A majority
+  // suffices with `allows_absent_voters`, or if the voters stay the same.
+  Status commit_change(Membership next, bool allows_absent_voters = false);
   // For a member, it only records a changed address.
   Status add_learner(const NodeConfig& replica);
 

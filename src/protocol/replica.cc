@@ -518,6 +518,8 @@ void Replica::discard_abandoned_state() {
   // The next log may keep entries whose only intact copy is here, so the history must hold them
   // without the write-ahead log. Until then, each poll finds the contradiction again.
   if (is_executing_committed_entries() || !context_.execution.prepare_discard()) return;
+  awaits_discard_guard_ = discard_guard_ && !discard_guard_(describe_abandoned_state());
+  if (awaits_discard_guard_) return;
   CIDREL_PROBE("protocol.abandoned_state_discarded");
   log_event(LogLevel::kWarning, "state_discarded",
             "the committed entries through index {} are not known to be in the log of view {}",

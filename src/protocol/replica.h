@@ -118,6 +118,17 @@ class Replica {
     bool is_confirmed = false;        // Nor has this one, before a rollback.
   };
   EntryEvidence get_entry_evidence() const;
+  // The committed entries of a log that an accepted loss has replaced.
+  struct AbandonedState {
+    MonotonicTime time;
+    View commit_view;
+    LogIndex commit_point;
+    std::optional<ReplicaIndex> source;  // The peer that has executed most of the new log.
+  };
+  // The replica discards such a state only when `guard` returns true.
+  void set_discard_guard(std::function<bool(const AbandonedState&)> guard) {
+    discard_guard_ = std::move(guard);
+  }
   // Leaves the log for `lineage`, which has replaced it in the epoch of `view`.
   void join_successor_log(ClockReading now, const LogLineage& lineage, View view);
   // Stops taking part, and keeps the disk, which may hold the last copy of some writes.
@@ -218,6 +229,7 @@ class Replica {
   // Ends the role, lets `change_log` advance the commit point, and resumes.
   void restart_role(View commit_view, const std::function<void()>& change_log);
   void discard_abandoned_state();
+  AbandonedState describe_abandoned_state() const;
 
   ReplicaInputs inputs_;
   LoopbackSender loopback_;
@@ -259,6 +271,8 @@ class Replica {
   std::string contradiction_;          // Why the state is kDiverged.
 
   std::optional<IdLossSurvey> id_loss_survey_;
+  std::function<bool(const AbandonedState&)> discard_guard_;
+  bool awaits_discard_guard_ = false;
 
   ByteView current_message_;  // The encoded message being handled, for relaying.
   MonotonicTime next_tick_time_;

@@ -28,6 +28,22 @@ bool Replica::is_log_serving() const {
          count_replicas(peers) + 1 >= context_.quorums.get_majority();
 }
 
+Replica::AbandonedState Replica::describe_abandoned_state() const {
+  AbandonedState state{context_.now.monotonic, context_.get_commit_view(),
+                       context_.log.get_commit_point()};
+  const ReplicaMask sources = context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(state.time) && peer.is_participating() &&
+           get_epoch(peer.heartbeat.last_normal_view) == get_view_epoch();
+  });
+  for_each_replica(sources, [&](ReplicaIndex replica) {
+    if (!state.source || context_.peers[replica].heartbeat.commit_position >
+                             context_.peers[*state.source].heartbeat.commit_position) {
+      state.source = replica;
+    }
+  });
+  return state;
+}
+
 // A vote in a later generation follows the commit of this one's seal. From then on, each leader
 // that can confirm a disk holds the seal, and no recovery ends.
 Replica::EntryEvidence Replica::get_entry_evidence() const {

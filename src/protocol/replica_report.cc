@@ -62,6 +62,11 @@ ReplicaStatus Replica::get_status() const {
     status.reason =
         "the history is being copied out of the write-ahead log, which an accepted loss has "
         "replaced; this needs free disk space";
+  } else if (awaits_discard_guard_ && has_abandoned_entries() &&
+             context_.state != ReplicaState::kDiverged) {
+    status.reason =
+        "the writes that an accepted loss has given up are being copied to the directory "
+        "abandoned; this needs free disk space and a replica of the new log";
   } else if (learner_) {
     if (!learner_->is_current()) {
       status.reason = fmt::format(

@@ -313,6 +313,8 @@ void ProxyCore::set_membership(ClockReading now, const Membership& membership,
   implementation_->submitter.enter_generation(now, membership.get_voter_count());
 }
 
+void ProxyCore::add_replaced_log(LogId id) { implementation_->submitter.add_replaced_log(id); }
+
 void ProxyCore::set_logged_program(uint64_t program) {
   implementation_->batcher.set_logged_program(program);
 }

@@ -11,6 +11,7 @@
 #include "base/task_runner.h"
 #include "config/config.h"
 #include "config/proxy_options.h"
+#include "protocol/types/log_lineage.h"
 #include "protocol/types/options.h"
 #include "proxy/connection_id.h"
 #include "proxy/shared_reply.h"
@@ -86,6 +87,8 @@ class ProxyCore {
   // every command is allowed.
   // LOG.READ prefers a learner in `zone`, unless that has a voter.
   void set_membership(ClockReading now, const Membership& membership, std::string_view zone);
+  // The proxy never changes to the log `id`.
+  void add_replaced_log(LogId id);
   // For later batches. See ProgramIdentity::get_logged_program().
   void set_logged_program(uint64_t program);
   void handle_message(ClockReading now, PeerId source, ByteView message);

@@ -158,7 +158,8 @@ class ProxyService : public NodeService {
         const ProxyStatus status = core_.get_status();
         return ProxyMembershipSelector::ProxyLog{parse_log_id(status.log_id), status.is_ready};
       },
-      std::bind_front(&ProxyService::adopt_membership, this)};
+      std::bind_front(&ProxyService::adopt_membership, this),
+      std::bind_front(&ProxyCore::add_replaced_log, &core_)};
   MonotonicTime drain_end_time_ = kNever;
   bool has_users_ = false;
   bool has_started_ = false;

@@ -33,8 +33,9 @@ bool is_expected_name(std::string_view name) {
          name.starts_with(kManifestCopyName) || name.starts_with(kBootstrapRecordFileName) ||
          name == kWalDirectoryName || name == kCheckpointDirectoryName ||
          name == kHistoryDirectoryName || name == kStagingDirectoryName ||
-         name == kFilterDirectoryName || name == kLostAndFoundName ||
-         name.starts_with(kMembershipFileName) || name.starts_with(kStateHashFilePrefix);
+         name == kFilterDirectoryName || name == kAbandonedDirectoryName ||
+         name == kLostAndFoundName || name.starts_with(kMembershipFileName) ||
+         name.starts_with(kStateHashFilePrefix);
 }
 
 }  // namespace

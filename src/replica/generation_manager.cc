@@ -176,6 +176,8 @@ ReplicaStatus GenerationManager::get_status() const {
 
 Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
   poll_time_ = now.monotonic;
+  if (!save_uncommitted_writes(now.monotonic)) [[unlikely]]
+    return save_time_;
   MonotonicTime wake_time = kNever;
   if (!is_suspended()) {
     wake_time = replica_->poll(now);
@@ -195,6 +197,7 @@ Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
   if (offer_) {
     CIDREL_RETURN_IF_ERROR(adopt_offer(now));
     wake_time = now.monotonic;
+    if (!save_uncommitted_writes(now.monotonic)) return save_time_;
   }
   if (store_time_ <= now.monotonic) store_membership(now.monotonic);
   const bool is_rebuild_due = needs_rebuild_
@@ -304,6 +307,25 @@ Status GenerationManager::adopt_offer(ClockReading now) {
   // The others store it at the same time.
   parameters_.member.publish_membership(membership_);
   return {};
+}
+
+bool GenerationManager::save_uncommitted_writes(MonotonicTime now) {
+  const uint64_t epoch = std::max(membership_.epoch, replica_->get_view_epoch());
+  if (epoch == saved_epoch_) [[likely]]
+    return true;
+  if (now < save_time_) return false;
+  const LocalMember own = replica_->describe_member(membership_);
+  const Status status = get_epoch(own.last_normal_view) < epoch
+                            ? parameters_.save_uncommitted_writes(own.log, epoch)
+                            : Status();
+  if (status) {
+    saved_epoch_ = epoch;
+    return true;
+  }
+  if (std::exchange(store_error_, status.get_error().message).empty())
+    log_event(LogLevel::kWarning, "abandoned_writes_not_saved", "{}", store_error_);
+  save_time_ = now + kStoreRetryInterval;
+  return false;
 }
 
 void GenerationManager::store_membership(MonotonicTime now) {

@@ -43,6 +43,8 @@ class GenerationManager final : public MembershipFollower {
     ReplicaFactory create_replica;
     // See infer_logged_versions(). Only open() calls it.
     std::function<Versions(const RestoredReplica&)> infer_versions;
+    // See AbandonedWriteSaver.
+    std::function<Status(const ReplicaLog&, uint64_t new_epoch)> save_uncommitted_writes;
   };
 
   static Result<std::unique_ptr<GenerationManager>> open(Parameters parameters,
@@ -94,6 +96,8 @@ class GenerationManager final : public MembershipFollower {
   EntryTokens find_inheritable_tokens(const Membership& next) const;
   void offer_own_knowledge();
   Status adopt_offer(ClockReading now);
+  // Returns false while the replica must not act, because it would drop writes that are not saved.
+  bool save_uncommitted_writes(MonotonicTime now);
   void store_membership(MonotonicTime now);
   bool needs_other_sources(MonotonicTime now);
   std::vector<MemberSlot> choose_sources() const;
@@ -108,6 +112,8 @@ class GenerationManager final : public MembershipFollower {
   EntryTokens inherited_tokens_;  // They are stored before `membership_`.
   bool needs_rewind_ = false;     // The next Replica starts in a lower view.
   MonotonicTime poll_time_;
+  uint64_t saved_epoch_ = 0;                        // Of the last save_uncommitted_writes().
+  MonotonicTime save_time_ = MonotonicTime::min();  // Of its next attempt.
   MemberRole role_ = MemberRole::kSuspended;
   bool needs_rebuild_ = false;  // `replica_` belongs to an earlier generation.
   // Of the next attempt to store `membership_`. kNever once it is stored.

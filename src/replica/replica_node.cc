@@ -120,10 +120,18 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   }
   node->page_service_ = std::make_unique<LogPageService>(
       peer_list, *node->stored_log_, *node->peers_, environment.wal_runner_factory);
-  const auto create_replica = [&node = *node, protocol](const ReplicaIdentity& role,
-                                                        RestoredReplica state, ClockReading now) {
-    return std::make_unique<Replica>(role, protocol, std::move(state), *node.router_, *node.wal_,
-                                     *node.page_service_, *node.execution_, now);
+  AbandonedWriteSaver& saver = node->abandoned_write_saver_.emplace(AbandonedWriteSaver::Parameters{
+      storage.file_system, storage.directory, node->get_history(), storage.state_machine,
+      storage.request_id_key, *node->peers_, environment.wal_runner_factory});
+  const auto create_replica = [&node = *node, &saver, protocol](const ReplicaIdentity& role,
+                                                                RestoredReplica state,
+                                                                ClockReading now) {
+    auto replica =
+        std::make_unique<Replica>(role, protocol, std::move(state), *node.router_, *node.wal_,
+                                  *node.page_service_, *node.execution_, now);
+    replica->set_discard_guard(
+        std::bind_front(&AbandonedWriteSaver::save_committed_writes, &saver));
+    return replica;
   };
   const auto infer_versions = [&](const RestoredReplica& state) {
     return infer_logged_versions(storage.state_machine, storage.request_id_key, *node->storage_,
@@ -131,10 +139,12 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   };
   CIDREL_ASSIGN_OR_RETURN(
       node->generations_,
-      GenerationManager::open({member, storage.file_system, storage.directory, *node->wal_,
-                               *node->execution_, *node->router_, peer_list, replica_identity,
-                               protocol.trust_rebooted_disks, create_replica, infer_versions},
-                              std::move(restored), read_clock()));
+      GenerationManager::open(
+          {member, storage.file_system, storage.directory, *node->wal_, *node->execution_,
+           *node->router_, peer_list, replica_identity, protocol.trust_rebooted_disks,
+           create_replica, infer_versions,
+           std::bind_front(&AbandonedWriteSaver::save_uncommitted_writes, &saver)},
+          std::move(restored), read_clock()));
   std::shared_ptr<ObjectStore> archive_store = storage.archive_store;
   if (!archive_store) {
     CIDREL_ASSIGN_OR_RETURN(archive_store,
@@ -149,6 +159,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                           ReadCheckpointFileRequest::kMethod);
   node->storage_->register_methods(registry);
   node->page_service_->register_methods(registry);
+  saver.register_methods(registry);
   return node;
 }
 

@@ -10,6 +10,7 @@
 #include "protocol/replica.h"
 #include "protocol/types/log_rpc.h"
 #include "protocol/types/options.h"
+#include "replica/abandoned_write_saver.h"
 #include "replica/archive_witness.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
@@ -116,6 +117,7 @@ class ReplicaNode {
   DirectoryOrigin origin_;
   LogOrigin log_origin_;
   std::unique_ptr<LogPageService> page_service_;
+  std::optional<AbandonedWriteSaver> abandoned_write_saver_;
   std::unique_ptr<GenerationManager> generations_;
   std::optional<LogRepairer> log_repairer_;
   std::optional<ArchiveWitness> archive_witness_;

@@ -16,6 +16,15 @@ void resume_workload(Cluster& cluster, Workload& workload) {
   workload.require_progress(20);
 }
 
+// A voter may keep a damaged file that nothing reads, and its copy would then be a second fault.
+bool wait_for_intact_voters(Cluster& cluster, MembershipOperator& membership_operator) {
+  World& world = cluster.get_world();
+  return !world.get_violation() &&
+         world.wait_until(world.limit_test_rate([&] { return membership_operator.is_settled(); }),
+                          1s) &&
+         cluster.find_leader() != nullptr;
+}
+
 // Returns the ID of a log other than `previous_id` that every proxy uses.
 LogId wait_for_new_log(Cluster& cluster, LogId previous_id) {
   LogId id;
@@ -35,12 +44,10 @@ void renew_after_changes(Cluster& cluster, Workload& workload,
                          MembershipOperator& membership_operator) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
-  if (!cluster.require("settled voters",
-                       world.limit_test_rate([&] { return membership_operator.is_settled(); }))) {
-    return;
-  }
+  if (!wait_for_intact_voters(cluster, membership_operator)) return;
   const Membership membership = cluster.get_membership();
   const LogId previous_id = cluster.find_leader()->get_status().lineage.id;
+  const HostMask voter_hosts = get_voter_hosts(cluster);
   std::map<HostIndex, DiskImage> snapshots;
   for (ReplicaHost* voter : list_voters(cluster)) {
     // The copy of a running replica would lack its memory tail.
@@ -56,6 +63,10 @@ void renew_after_changes(Cluster& cluster, Workload& workload,
   workload.stop();
 
   for (ReplicaHost& replica : cluster.get_replicas()) replica.crash();
+  // A supervisor may start some of the others again.
+  const RuleId isolation = cluster.get_network().isolate_hosts(kAllReplicas & ~voter_hosts);
+  world.run_for(200ms);
+  for (const auto& [host, image] : snapshots) cluster.get_replica(host).crash();
   world.run_for(100ms);  // The last announcements are still on their way.
   cluster.abandon_served_logs();
   cluster.set_membership(membership);
@@ -66,21 +77,37 @@ void renew_after_changes(Cluster& cluster, Workload& workload,
   const LogId renewed_id = wait_for_new_log(cluster, previous_id);
   resume_workload(cluster, workload);
   for (ReplicaHost& replica : cluster.get_replicas()) {
+    if (!snapshots.contains(replica.get_index())) replica.crash();
+  }
+  cluster.get_network().remove_rule(isolation);
+  for (ReplicaHost& replica : cluster.get_replicas()) {
     world.run_for(random.draw_log_uniform(10us, 50ms));
     replica.start();
   }
   world.run_for(1s);
   workload.require_progress(20);
-  for (ReplicaHost& replica : cluster.get_replicas()) {
+  // An emptied disk may first hear of an abandoned generation, and publish it.
+  const auto has_joined = [&](ReplicaHost& replica) {
+    if (!membership.find_member(replica.get_name())) return true;
+    const ReplicaStatus status = replica.get_status();
     if (snapshots.contains(replica.get_index())) {
       if (!replica.get_membership().is_same_generation(membership))
         world.report_violation("{} has left the renewed log's generation", replica.get_name());
-    } else if (!cluster.is_member(replica)) {
-      replica.wipe_disk();
-    } else if (replica.get_status().state == ReplicaState::kDiverged) {
+    } else if (status.state == ReplicaState::kDiverged) {
       replica.wipe_disk();
       replica.start();
     }
+    return status.lineage.id == renewed_id;
+  };
+  const MonotonicTime deadline = world.get_time() + 20s;
+  for (size_t count = 0; count < cluster.get_replicas().size() && !world.get_violation();) {
+    if (world.get_time() > deadline) world.report_violation("a member has not joined the renewal");
+    cluster.set_membership(membership);
+    for (ReplicaHost& replica : cluster.get_replicas()) {
+      if (!cluster.is_member(replica)) replica.wipe_disk();
+    }
+    world.run_for(100ms);
+    count = std::ranges::count_if(cluster.get_replicas(), has_joined);
   }
   cluster.set_membership(membership);
   if (wait_for_new_log(cluster, previous_id) != renewed_id)
@@ -91,10 +118,7 @@ void accept_loss_during_change(Cluster& cluster, Workload& workload,
                                MembershipOperator& membership_operator) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
-  if (!cluster.require("settled voters",
-                       world.limit_test_rate([&] { return membership_operator.is_settled(); }))) {
-    return;
-  }
+  if (!wait_for_intact_voters(cluster, membership_operator)) return;
   const Membership membership = cluster.get_membership();
   ReplicaHost& leader = *cluster.find_leader();
   const LogId previous_id = leader.get_status().lineage.id;

@@ -33,12 +33,11 @@ inline constexpr std::string_view kRareProbes[] = {
     "protocol.replay_keeps_prefix",
     "protocol.retained_result_resent",
     "history.archive_forked",
+    "protocol.discovered_successor_joined",
     "protocol.rolled_back_result_dropped",
 };
 
 inline bool is_probe_exempt(std::string_view name, uint64_t seed_count) {
-  // This one needs more than f replaced disks. OldDiskScenario reaches it.
-  if (name == "protocol.copied_disk_resumed") return true;
   // This one needs a gap above `wal.max_bytes`. LogStreamScenario reaches it.
   if (name == "protocol.gap_suffix_rewritten") return true;
   return seed_count < kLongRunSeedCount && std::ranges::count(kRareProbes, name) > 0;

@@ -62,7 +62,8 @@ bool ProxyHost::create_process() {
         const ProxyStatus status = core_->get_status();
         return ProxyMembershipSelector::ProxyLog{parse_log_id(status.log_id), status.is_ready};
       },
-      std::bind_front(&ProxyHost::adopt_membership, this));
+      std::bind_front(&ProxyHost::adopt_membership, this),
+      std::bind_front(&ProxyCore::add_replaced_log, &*core_));
   return true;
 }
 

@@ -125,9 +125,6 @@ bool ReplicaHost::create_process() {
 }
 
 std::optional<Membership> ReplicaHost::load_membership() {
-  // The operator starts a removed member again only after adding it.
-  is_retired_ &= !environment_.membership.find_member(get_name());
-  if (is_retired_) return std::nullopt;
   const auto stored = read_membership(disk_, kDataDirectory);
   if (!stored) return std::nullopt;
   if (*stored) return (*stored)->find_member(get_name()) ? *stored : std::nullopt;
@@ -250,7 +247,6 @@ void ReplicaHost::handle_fatal_error(const Error& error) {
       start();
     });
   }
-  is_retired_ = error.error_number == EIDRM;
   exit_and_restart(false);
 }
 

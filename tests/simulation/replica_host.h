@@ -140,7 +140,6 @@ class ReplicaHost final : public Host {
   std::unique_ptr<ReplicaNode> node_;
   std::vector<std::function<void()>> poll_observers_;
   bool has_history_gap_ = false;
-  bool is_retired_ = false;  // It has exited because it is no member.
 
   std::array<MonotonicTime, 2> queue_resume_times_{};  // By StorageQueue.
   bool has_storage_events_ = false;

@@ -471,7 +471,7 @@ SeedResult run_membership_changes(World& world, ClusterOptions options, bool has
   if (!world.get_violation())
     run_fault_phases(cluster, workload, later_faults, disk_operator, read_barrier_checker);
   if (!world.get_violation() && cluster.get_membership().get_voter_count() > 1 &&
-      !faults.has_damaged_files() && !later_faults.has_damaged_files() && random.draw_chance(0.6)) {
+      random.draw_chance(0.6)) {
     read_barrier_checker->stop();
     workload.stop();
     if (cluster.wait_for_convergence()) cluster.verify_history();

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <algorithm>
+#include <set>
+
 #include "protocol/types/messages.h"
 
 namespace cidrel {
 
-// Chooses the log that a proxy uses: the last one that a majority of replicas has served.
+// Chooses the log that a proxy uses: the last one that a majority of replicas has served, unless it
+// is known to be replaced.
 class LogSelector {
  public:
   // 0 until a majority has answered.
@@ -21,8 +25,15 @@ class LogSelector {
         std::ranges::count(served_ids_, log_id) < quorums.get_majority()) {
       return false;
     }
+    if (replaced_ids_.contains(log_id)) return false;
     log_id_ = log_id;
     return true;
+  }
+  void add_replaced_log(LogId id) { replaced_ids_.insert(id); }
+  bool is_replaced_log_served(const Quorums& quorums) const {
+    return std::ranges::any_of(replaced_ids_, [&](LogId id) {
+      return id != log_id_ && std::ranges::count(served_ids_, id) >= quorums.get_majority();
+    });
   }
   void forget_replicas() {
     served_ids_ = {};
@@ -31,6 +42,7 @@ class LogSelector {
 
  private:
   LogId log_id_;
+  std::set<LogId> replaced_ids_;
   PerReplica<LogId> served_ids_{};
   PerReplica<MonotonicTime> answered_times_{};  // To ignore a delayed reply.
 };

@@ -584,6 +584,12 @@ bool Submitter::has_quorum() const {
 std::string Submitter::describe_unavailability() const {
   if (const std::string& loss = rollback_detector_.get_loss_description(); !loss.empty())
     return loss + "; this proxy refuses their log until it is restarted";
+  if (log_selector_.is_replaced_log_served(quorums_)) {
+    return fmt::format(
+        "a majority serves a log that log_id {:?} has replaced; this proxy refuses that until it "
+        "is restarted",
+        format_log_id(get_log_id()));
+  }
   return fmt::format("{}; {}", has_leader() ? "a leader answers" : "no leader answers",
                      monitor_.describe_replicas(now_.monotonic));
 }

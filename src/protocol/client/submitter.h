@@ -70,6 +70,7 @@ class Submitter {
 
   // The log that batches go to. When it changes, positions may be used again.
   LogId get_log_id() const { return log_selector_.get_log_id(); }
+  void add_replaced_log(LogId id) { log_selector_.add_replaced_log(id); }
   // How long the newest reply took from its replica, by the estimate of cluster time. It is 0 for a
   // reply without a timestamp.
   Duration get_reply_delay() const { return reply_delay_; }

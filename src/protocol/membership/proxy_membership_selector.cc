@@ -9,10 +9,8 @@ namespace cidrel {
 
 bool ProxyMembershipSelector::update_log_id() {
   const ProxyLog log = get_proxy_log_();
-  if (std::exchange(selected_id_, log.id) != log.id) {
+  if (std::exchange(selected_id_, log.id) != log.id && !replaced_ids_.contains(log.id))
     log_id_ = log.id;
-    replaced_ids_.erase(log.id);
-  }
   return log.is_ready;
 }
 
@@ -36,7 +34,9 @@ bool ProxyMembershipSelector::continues_log(const MembershipReport& report) cons
 void ProxyMembershipSelector::record_log(const ReportedLog& log) {
   if (!log.is_serving) return;
   log_id_ = log.lineage.id;
-  replaced_ids_.insert(log.lineage.replaced_ids.begin(), log.lineage.replaced_ids.end());
+  for (const LogId id : log.lineage.replaced_ids) {
+    if (replaced_ids_.insert(id).second) add_replaced_log_(id);
+  }
 }
 
 bool ProxyMembershipSelector::handle_announcement(const MembershipReport& report) {

@@ -18,10 +18,12 @@ class ProxyMembershipSelector final : public MembershipFollower {
 
   // `adopt_membership` changes `membership`, which outlives the selector.
   ProxyMembershipSelector(const Membership& membership, std::function<ProxyLog()> get_proxy_log,
-                          std::function<void(const Membership&)> adopt_membership)
+                          std::function<void(const Membership&)> adopt_membership,
+                          std::function<void(LogId)> add_replaced_log)
       : membership_(membership),
         get_proxy_log_(std::move(get_proxy_log)),
-        adopt_membership_(std::move(adopt_membership)) {}
+        adopt_membership_(std::move(adopt_membership)),
+        add_replaced_log_(std::move(add_replaced_log)) {}
 
   // It is not serving until a discovery has asked which logs the current one replaces.
   ReportedLog describe_log() override;
@@ -37,6 +39,7 @@ class ProxyMembershipSelector final : public MembershipFollower {
   const Membership& membership_;
   std::function<ProxyLog()> get_proxy_log_;
   std::function<void(const Membership&)> adopt_membership_;
+  std::function<void(LogId)> add_replaced_log_;
   LogId selected_id_;
   LogId log_id_;  // The newer of `selected_id_` and the ID of an adopted report.
   LogId discovered_log_id_;

@@ -223,6 +223,7 @@ class RevivedLogScenario : public LineageScenario {
     wait_for_new_log();
     commit_credits(0, "account", 10);
     successor_id_ = get_replica(0).get_status().lineage.id;
+    world_.run_for(1s);
 
     get_network().isolate_hosts(get_replica_mask(0) | get_proxy_mask(0) | get_proxy_mask(2));
     get_replica(1).restore_disk(original);
@@ -251,6 +252,14 @@ TEST_P(RevivedLogScenario, MajorityStopsAtAHeartbeatOfItsSuccessor) {
   revive_replaced_log();
   get_network().add_rule({.types = 0, .drops_calls = true});  // Only heartbeats pass.
   expect_successor_log();
+}
+
+TEST_P(RevivedLogScenario, ProxyOfTheSuccessorRefusesTheReplacedLog) {
+  revive_replaced_log();
+  get_replica(0).crash();
+  EXPECT_THAT(call_command(0, {"LEDGER.BALANCE", "account"}).status, HasSubstr("-TIMEOUT"));
+  EXPECT_EQ(cluster_->get_proxy(0).get_status().log_id, format_log_id(successor_id_));
+  EXPECT_THAT(cluster_->get_proxy(0).get_status().reason, HasSubstr("has replaced"));
 }
 
 TEST_P(RevivedLogScenario, MajorityAsksASuccessorThatSendsItNothing) {
@@ -283,6 +292,75 @@ TEST_P(LineageScenario, RemovedOldVotersExitAtTheirFirstContactAndStayStopped) {
     return cluster_->get_proxy(0).get_status().log_id ==
            format_log_id(get_replica(3).get_status().lineage.id);
   });
+}
+
+class AbandonedWriteScenario : public LineageScenario {
+ protected:
+  std::string read_abandoned_writes(HostIndex host) {
+    std::string text;
+    for (const std::string& path : get_replica(host).get_disk().list_files()) {
+      if (path.starts_with("/data/abandoned/"))
+        text += get_replica(host).get_disk().get_content(path);
+    }
+    return text;
+  }
+
+  // Proxy 0 and the old voters go on without the standby.
+  void cut_off_voters() {
+    verifies_history_ = false;
+    start_with_learners(3);
+    get_network().isolate_hosts(get_replica_mask(0, 1, 2) | get_proxy_mask(0));
+    ASSERT_TRUE(operator_->force_voters({3, 4, 5}));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, AbandonedWriteScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(AbandonedWriteScenario, OldVotersSaveExactlyTheWritesThatTheNewLogLacks) {
+  cut_off_voters();
+  EXPECT_EQ(call_command(0, {"LEDGER.DEBIT", "old", "account", "3"}).position, 4);
+  wait_until("proxy 1 to follow", [&] { return cluster_->get_proxy(1).get_status().is_ready; });
+  world_.run_for(2s);
+  commit_credits(1, "account", 5);
+  cluster_->heal();
+  wait_for_convergence();
+  for (const HostIndex host : {0, 1, 2}) {
+    EXPECT_THAT(read_abandoned_writes(host),
+                testing::MatchesRegex(R"(\{"position":4,"time_us":[0-9]+,"command":)"
+                                      R"(\["LEDGER.DEBIT","old","account","3"],)"
+                                      R"("reply":\[4,"ok",0,0]})"
+                                      "\n"));
+  }
+  EXPECT_EQ(read_abandoned_writes(3), "");
+}
+
+TEST_P(AbandonedWriteScenario, OldVotersSaveAWriteWhoseCommitTheyHaveNotStored) {
+  cut_off_voters();
+  world_.run_for(300ms);
+  EXPECT_EQ(call_command(0, {"LEDGER.DEBIT", "old", "account", "3"}).status, "ok");
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+  cluster_->heal();
+  wait_for_convergence();
+  EXPECT_THAT(read_abandoned_writes(0) + read_abandoned_writes(1) + read_abandoned_writes(2),
+              HasSubstr(R"("command":["LEDGER.DEBIT","old","account","3"])"));
+}
+
+TEST_P(AbandonedWriteScenario, OldVoterKeepsItsStateWhileItCannotSaveIt) {
+  cut_off_voters();
+  commit_credits(0, "account", 2);
+  world_.run_for(300ms);
+  get_network().remove_all_rules();
+  wait_until("replica 0 to store the new generation",
+             [&] { return get_replica(0).get_status().state == ReplicaState::kLearning; });
+  for (int step = 0; step < 3000; ++step) {
+    get_replica(0).limit_free_space(0);
+    world_.run_for(1ms);
+  }
+  EXPECT_EQ(get_replica(0).get_status().commit_position, Position{5});
+  cluster_->heal();
+  wait_for_convergence();
+  EXPECT_THAT(read_abandoned_writes(0), HasSubstr(R"("position":5)"));
 }
 
 TEST_P(LineageScenario, UnfinishedTakeoverDeposesNobody) {
@@ -379,6 +457,19 @@ TEST_P(AbsentVoterScenario, CopiedDiskEntersIncomplete) {
   get_replica(2).restore_disk(get_replica(2).get_disk().copy_image(),
                               RestoreEvidence::kInodeNumbers);
   expect_disk_state(DiskState::kIncomplete);
+}
+
+TEST_P(AbsentVoterScenario, VoterWithAnEmptyLogEntersBesideARestartedOneWithoutACheckpoint) {
+  options_.replica_count = 3;
+  options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
+  start_cluster();
+  operator_.emplace(*cluster_);
+  commit_changes_without_replica_2(1);
+  get_replica(1).wipe_disk();
+  get_replica(0).crash();
+  cluster_->start_all();
+  wait_for_convergence();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 2);
 }
 
 TEST_P(AbsentVoterScenario, RecoveryDoesNotEndWithASeal) {

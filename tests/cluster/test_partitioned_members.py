@@ -1,0 +1,35 @@
+"""`cidrel member` beside members that answer the command, but not each other."""
+
+import pytest
+
+from harness import wait_until
+from test_membership import set_voters, start_with_learners
+
+pytestmark = pytest.mark.release_only
+
+
+def isolate_member(cluster, name, others):
+    cluster.inject_fault("partition", name, others)
+    wait_until(lambda: not cluster.get_node_status(name)["ready"])
+
+
+def test_allow_absent_accepts_a_partitioned_member(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    isolate_member(cluster, "replica-3", "replica-0,replica-1,replica-2")
+    set_voters(cluster, 0, 1, 3, options=["--allow-absent"])
+    assert cluster.get_node_status("replica-0")["voters"] == ["replica-0", "replica-1", "replica-3"]
+
+
+def test_learner_is_removed_beside_a_partitioned_voter(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    isolate_member(cluster, "replica-2", "replica-0,replica-1,replica-3")
+    cluster.run_with_config("member", "remove", "replica-3", "--allow-absent")
+    assert cluster.get_node_status("replica-0")["learners"] == []
+
+
+def test_new_voters_must_reach_a_majority_of_the_previous_ones(start_cluster):
+    cluster = start_with_learners(start_cluster, 3)
+    cluster.inject_fault("partition", "replica-0,replica-1", "replica-3,replica-4,replica-5")
+    result = set_voters(cluster, 3, 4, 5, check=False)
+    assert "nothing was changed" in result.stderr and "cannot reach replica-0" in result.stderr
+    assert cluster.get_node_status("replica-0")["generation"] == 3
