@@ -29,7 +29,8 @@ too few remain. That is the state that `accept-loss` ends, under a new `log_id`.
 
 ## Cost and limits
 
-After a reboot, a leader's first results wait up to 1 s for an archive that does not answer. Each start downloads one object. Writes
+After a reboot, a restart takes up to 1 s for an archive that does not answer. The first version withheld results meanwhile, so a
+ready cluster answered `TIMEOUT`. Each start downloads one object. Writes
 that were acknowledged before a late witness appears stay acknowledged, and the cluster then stops. A learner whose index has left the
 voters' write-ahead logs only stops itself.
 

@@ -164,7 +164,8 @@ void Replica::tick() {
   detect_own_pause();
 
   update_lineage();
-  if (!is_disk_classified() && lineage_tracker_.describe_bootstrap_conflict().empty()) {
+  if (!is_disk_classified() && !commit_witnesses_.is_archive_awaited() &&
+      lineage_tracker_.describe_bootstrap_conflict().empty()) {
     finish_restart();
   }
   if (is_participating()) {

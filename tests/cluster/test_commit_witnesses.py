@@ -1,12 +1,13 @@
 """A learner or the archive exposes a rollback of every voter's disk."""
 
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
 import redis
 
-from harness import wait_until
+from harness import read_process_state, wait_until
 from reboots import power_off_replicas
 from test_membership import list_names
 from test_old_disks import roll_back_in_place
@@ -36,7 +37,7 @@ def restart_voters(cluster, change_directory):
 
 
 def commit_after_snapshot(cluster):
-    """Takes snapshots of the voters' disks at position 1, and commits the positions 2 to 4."""
+    """Commits one write, takes snapshots of the voters' disks, and commits three more."""
     assert try_append(cluster, "kept")
     restart_voters(cluster, shutil.copytree)
     cluster.wait_until_ready()
@@ -68,6 +69,7 @@ def test_learner_stops_rolled_back_voters(start_cluster, is_learner_late):
     cluster.wait_until_ready()
     commit_after_snapshot(cluster)
     wait_until(lambda: cluster.get_node_status(LEARNER)["commit_position"] == 4)
+    commit_point = cluster.get_node_status(LEARNER)["commit_point"]
     if is_learner_late:
         cluster.stop_node(LEARNER)
     roll_back_voters(cluster)
@@ -76,7 +78,8 @@ def test_learner_stops_rolled_back_voters(start_cluster, is_learner_late):
             wait_until(lambda: try_append(cluster, number))
         cluster.start_node(LEARNER)
     assert_service_stops(cluster, "a learner")
-    assert cluster.get_node_status(LEARNER)["commit_position"] == 4
+    # A diverged learner may not have executed its log again.
+    assert cluster.get_node_status(LEARNER)["commit_point"] >= commit_point
 
 
 @pytest.mark.parametrize("is_archive_late", [False, True])
@@ -85,16 +88,24 @@ def test_archive_stops_rolled_back_voters(start_cluster, tmp_path, is_archive_la
     archive.mkdir()
     cluster = start_cluster(*SHAPE, f"--set=log.archive_dir={archive}")
     log_id = cluster.get_node_status("replica-0")["log_id"]
+    # Without this marker, the snapshots would take the absent archive for a new one.
+    for request_id in "archived", "checkpointed":
+        assert try_append(cluster, request_id)
+    wait_until(lambda: all((cluster.get_data_directory(name) / "history/archive-directory").exists()
+                           for name in VOTERS))
     commit_after_snapshot(cluster)
-    wait_until(lambda: any(archive.rglob(f"{4:020}-*.segment")))
+    wait_until(lambda: any(archive.rglob(f"{6:020}-*.segment")))
     if is_archive_late:
+        for name in VOTERS:
+            cluster.signal_node(name, signal.SIGSTOP)
+        wait_until(lambda: all(read_process_state(cluster.get_pid(name)) == "T" for name in VOTERS))
         archive.rename(unmounted)
     roll_back_voters(cluster)
     if is_archive_late:
         for number in range(5):
             wait_until(lambda: try_append(cluster, number))
         unmounted.replace(archive)
-    assert_service_stops(cluster, "the archive has a write at position 4")
+    assert_service_stops(cluster, "the archive has a write at position 6")
 
     wait_until(lambda: cluster.run_with_config("accept-loss", "--confirm-data-loss",
                                                check=False).returncode == 0)

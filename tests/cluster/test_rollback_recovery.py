@@ -48,10 +48,15 @@ def source(start_cluster, tmp_path):
     for path in set(re.findall(r"/dev/shm/cidrel-mark-\w+", mappings)):
         Path(path).unlink()
     cluster.config_path.write_text(config_text)
+    # The replica would stop beside a reachable archive.
+    archive, unmounted = tmp_path / "archive", tmp_path / "unmounted"
+    archive.rename(unmounted)
     cluster.start()
     for position in range(11, 21):
         send_credits(cluster, position, position)
     cluster.stop()
+    shutil.rmtree(archive, ignore_errors=True)
+    unmounted.rename(archive)
     return cluster
 
 

@@ -12,7 +12,7 @@ namespace cidrel {
 // What the archive says about the log `log_id`.
 struct ArchiveEvidence {
   LogId log_id;
-  bool is_awaited = false;  // The archive may still answer before the first result.
+  bool is_awaited = false;  // The archive may still answer before the restart ends.
   // Its last position, until this replica's entry there has been found equal. Otherwise 0.
   Position unmatched_position;
   bool has_other_entry = false;  // At `unmatched_position`.
@@ -26,6 +26,7 @@ class CommitWitnesses {
   explicit CommitWitnesses(const ReplicaContext& context) : context_(context) {}
 
   void set_archive_evidence(const ArchiveEvidence& evidence) { archive_ = evidence; }
+  bool is_archive_awaited() const { return archive_.is_awaited; }
   void record_learner_commit(MemberSlot learner, const LearnerCommit& commit);
   // The following calls are for the leader. Call reset_role() when its role ends.
   // Call it at the start of the role, and after record_learner_commit().
@@ -35,8 +36,7 @@ class CommitWitnesses {
   // Whether the log may lack one. The leader must then send no result, and complete no recovery.
   bool is_log_disputed() const {
     return learner_conflict_ ||
-           (archive_.log_id == context_.get_log_id() &&
-            (archive_.is_awaited || archive_.unmatched_position != Position()));
+           (archive_.log_id == context_.get_log_id() && archive_.unmatched_position != Position());
   }
   void reset_role();
 
