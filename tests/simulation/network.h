@@ -64,6 +64,7 @@ class Network {
   explicit Network(World& world) : world_(world) {}
 
   void attach_host(HostIndex host, Receiver receiver) { receivers_[host] = std::move(receiver); }
+  const Receiver& get_receiver(HostIndex host) const { return receivers_[host]; }
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
 
