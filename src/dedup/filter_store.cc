@@ -23,10 +23,19 @@ std::vector<IdentifiedRun> list_unstored_runs(std::vector<IdentifiedRun> runs,
   return runs;
 }
 
+// They have expired, or have been merged or retired.
+size_t count_removed_runs(const std::vector<IdentifiedRun>& runs,
+                          const std::vector<RunId>& stored_ids) {
+  return std::ranges::count_if(
+      stored_ids, [&](RunId id) { return std::ranges::count(runs, id, &IdentifiedRun::id) == 0; });
+}
+
 bool is_file_outdated(const std::vector<IdentifiedRun>& runs,
                       const std::vector<RunId>& stored_ids) {
   return count_run_records(list_unstored_runs(runs, stored_ids)) >
-         count_run_records(runs) / kMaxSupplementDivisor;
+             count_run_records(runs) / kMaxSupplementDivisor ||
+         (!runs.empty() &&
+          count_removed_runs(runs, stored_ids) > stored_ids.size() / kMaxSupplementDivisor);
 }
 
 }  // namespace
@@ -60,7 +69,9 @@ std::shared_ptr<const FilterShard> FilterFiles::load_shard(
   CIDREL_PROBE("dedup.stored_filter_loaded");
   FilterShard& shard = **stored;
   stored_ids = shard.get_run_ids();
-  if (is_file_outdated(runs, stored_ids)) return FilterShard::build(range, runs, &shard, failure);
+  // The entries of removed runs would take memory that the replica had already freed.
+  if (is_file_outdated(runs, stored_ids) || count_removed_runs(runs, stored_ids) > 0)
+    return FilterShard::build(range, runs, &shard, failure);
   if (const auto unstored_runs = list_unstored_runs(runs, stored_ids); !unstored_runs.empty())
     shard.set_supplement(FilterShard::build(range, unstored_runs, nullptr, failure));
   return failure ? nullptr : *stored;

@@ -31,8 +31,9 @@ struct FilterFiles {
 // building them. The files are a cache: no checkpoint names them, and a missing, outdated or
 // damaged one costs only time.
 //
-// A tier is written again only when a fifth of its records are in runs that its files lack. A load
-// builds a supplement for those.
+// A tier is written again only when a fifth of its records are in runs that its files lack, or a
+// fifth of its files' runs are gone. A load builds a supplement for the former, and drops the
+// latter.
 class FilterStore {
  public:
   // The earlier tiers have a bounded size, and change every few seconds.

@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/huge_page_allocator.h"
@@ -17,6 +18,9 @@ constexpr int kMaxFreeTopBytes = 512 << 20;
 constexpr int kMaxHeapAllocationBytes = 32 << 20;  // The most that glibc allows.
 // A page fault of the loop waits for the chunk that the background thread is touching.
 constexpr uintptr_t kChunkBytes = 256 << 10;
+constexpr uint64_t kMinUnrestrictedLimitBytes = uint64_t{16} << 30;
+// A replica has up to about 64 busy threads, whose free memory is then an eighth of the limit.
+constexpr uint64_t kLimitBytesPerKeptByte = 512;
 
 }  // namespace
 
@@ -24,6 +28,14 @@ void configure_malloc() {
   mallopt(M_TOP_PAD, kGrowthBytes);
   mallopt(M_TRIM_THRESHOLD, kMaxFreeTopBytes);
   mallopt(M_MMAP_THRESHOLD, kMaxHeapAllocationBytes);
+}
+
+void fit_malloc_to_limit(uint64_t limit_bytes) {
+  if (limit_bytes >= kMinUnrestrictedLimitBytes) return;
+  const auto kept_bytes = static_cast<int>(limit_bytes / kLimitBytesPerKeptByte);
+  mallopt(M_TOP_PAD, kept_bytes);
+  mallopt(M_TRIM_THRESHOLD, 2 * kept_bytes);
+  mallopt(M_MMAP_THRESHOLD, std::min(kept_bytes, kMaxHeapAllocationBytes));
 }
 
 HeapPrefaulter::HeapPrefaulter(TaskRunnerFactory& runner_factory)

@@ -343,6 +343,7 @@ Result<bool> run_replica(const Config& config, const std::string& name,
   ReplicaNodeOptions options = extract_replica_options(config);
   CIDREL_ASSIGN_OR_RETURN(const MemoryBudget budget,
                           apply_memory_budget(measure_process_memory_space().total_bytes, options));
+  fit_malloc_to_limit(budget.limit_bytes);
   set_huge_block_cache_bytes(budget.huge_block_cache_bytes);
   log_event(LogLevel::kInfo, "memory_budget",
             "of {} bytes of memory, caches and buffers get {} and the state gets {}",

@@ -13,7 +13,7 @@ void BlockedTime::advance_time(MonotonicTime now) {
 void BlockedTime::report_metrics(MetricSink& sink) const {
   constexpr std::array<std::string_view, kCauseCount> kLabels{
       R"(cause="load")",  R"(cause="repair")",      R"(cause="history")", R"(cause="checkpoint")",
-      R"(cause="index")", R"(cause="speculation")", R"(cause="lookup")"};
+      R"(cause="index")", R"(cause="speculation")", R"(cause="memory")",  R"(cause="lookup")"};
   for (size_t cause = 0; cause < kCauseCount; ++cause) {
     sink.add_duration_counter(
         {"execution_blocked_seconds_total",

@@ -15,6 +15,7 @@ enum class BlockCause : uint8_t {
   kCheckpoint,   // Too many checkpoints are pending.
   kIndex,        // Filter updates or merges lag.
   kSpeculation,  // Uncommitted entries hold too much memory.
+  kMemory,       // The state has outgrown the memory limit.
   kLookup,       // A request ID needs a disk read.
 };
 

@@ -14,6 +14,8 @@ constexpr Duration kWarningLeadTime = 4h;
 // For the files that checkpoints, merges and the write-ahead log create after writes have stopped.
 constexpr uint64_t kMinReservedInodes = 48;
 constexpr uint64_t kMaxReservedInodes = 1024;
+// More than the writes that are under way when a majority begins to refuse new ones.
+constexpr uint64_t kMinStateOvershootBytes = uint64_t{64} << 20;
 
 uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
   return value - std::min(value, amount);
@@ -64,10 +66,20 @@ void SpaceMonitor::start_measurement(MonotonicTime now, const Arena& arena,
   table_capacity_.update(subtract_saturating(Arena::kCapacityBytes, table_bytes), 4 * kGibibyte);
   index_capacity_.update(index.count_free_records(), index.get_shard_capacity() / 16);
   if (const uint64_t limit = options_.state_memory_bytes; limit != 0) {
+    const uint64_t state_bytes = table_bytes + index.get_run_memory_bytes();
     // A reserve on top of the limit puts the warning at five eighths of it.
-    state_limit_.update(
-        subtract_saturating(limit + limit / 8, table_bytes + index.get_run_memory_bytes()),
-        limit / 8);
+    state_limit_.update(subtract_saturating(limit + limit / 8, state_bytes), limit / 8);
+    // After a restart with a lower limit, a state that does not grow still serves reads.
+    if (!loaded_bytes_) loaded_bytes_ = state_bytes;
+    const uint64_t max_bytes =
+        std::max(limit, *loaded_bytes_) + std::max(kMinStateOvershootBytes, limit / 32);
+    const bool is_overgrown = state_bytes > max_bytes && memory_.level != SpaceLevel::kSufficient;
+    if (!std::exchange(is_state_overgrown_, is_overgrown) && is_overgrown) {
+      log_event(LogLevel::kError, "space_exhausted",
+                "execution stops, because the state has {} bytes and its share of the memory limit "
+                "is {}; restart this replica with a higher limit",
+                state_bytes, limit);
+    }
   }
   if (std::exchange(is_measuring_, true)) return;
   submit_with_result(runner_, measure_, [this, now](const Measurement& measurement) {
@@ -112,7 +124,14 @@ void SpaceMonitor::apply_measurement(const Measurement& measurement) {
 }
 
 bool SpaceMonitor::has_space() const {
-  return std::ranges::count(list_resources(), SpaceLevel::kExhausted, &Resource::level) == 0;
+  return std::ranges::count(list_resources(), SpaceLevel::kExhausted, &Resource::level) == 0 &&
+         pending_merge_bytes_ <= get_usable_disk_bytes();
+}
+
+bool SpaceMonitor::is_worth_freeing(uint64_t byte_count) const {
+  if (disk_.level == SpaceLevel::kExhausted || inodes_.level == SpaceLevel::kExhausted)
+    return byte_count > 0;
+  return disk_.level == SpaceLevel::kLow && byte_count > disk_.reserve_bytes / 8;
 }
 
 std::string SpaceMonitor::describe_shortage() const {
@@ -120,6 +139,10 @@ std::string SpaceMonitor::describe_shortage() const {
   for (const Resource* resource : list_resources()) {
     if (resource->level == SpaceLevel::kSufficient) continue;
     description += (description.empty() ? "" : "; ") + resource->describe();
+  }
+  if (pending_merge_bytes_ > get_usable_disk_bytes()) {
+    description += fmt::format("{}a merge of state files needs {} more bytes of the disk",
+                               description.empty() ? "" : "; ", pending_merge_bytes_);
   }
   return description;
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/metrics.h"
@@ -35,7 +36,17 @@ class SpaceMonitor {
   // Starts a measurement, unless one is under way. `arena` is that of the state table.
   void start_measurement(MonotonicTime now, const Arena& arena, const DedupIndex& index);
 
+  // Writes are refused while they would take the space that a running merge needs yet.
+  void set_pending_merge_bytes(uint64_t byte_count) { pending_merge_bytes_ = byte_count; }
+  // The state is being loaded, so its next size is no growth.
+  void reset_loaded_bytes() { loaded_bytes_.reset(); }
+
   bool has_space() const;
+  // Whether the state has grown far beyond its share, and memory is low. The writes of a majority
+  // with more memory cause that.
+  bool is_state_overgrown() const { return is_state_overgrown_; }
+  // Whether obsolete files of `byte_count` bytes should not wait for the next checkpoint.
+  bool is_worth_freeing(uint64_t byte_count) const;
   // Names the low and exhausted resources with their values, or is empty.
   std::string describe_shortage() const;
   uint64_t get_disk_reserve_bytes() const { return disk_.reserve_bytes; }
@@ -72,6 +83,9 @@ class SpaceMonitor {
   std::function<Measurement()> measure_;
   TaskRunner& runner_;
   bool is_measuring_ = false;
+  uint64_t pending_merge_bytes_ = 0;
+  std::optional<uint64_t> loaded_bytes_;
+  bool is_state_overgrown_ = false;
   SpaceForecast disk_forecast_;
   Duration time_until_exhaustion_ = SpaceForecast::kMaxPrediction;
   bool is_exhaustion_predicted_ = false;

@@ -292,6 +292,7 @@ std::optional<BlockCause> StorageEngine::find_block_cause() const {
       keeps_discarded_ids() || lifecycle_ == StorageLifecycle::kRewriting || !fatal_status_) {
     return BlockCause::kRepair;
   }
+  if (space_monitor_.is_state_overgrown()) return BlockCause::kMemory;
   if (!history_->has_capacity()) return BlockCause::kHistory;
   if (!dedup_index_.has_capacity()) return BlockCause::kIndex;
   if (!has_speculative_memory) return BlockCause::kSpeculation;
@@ -458,6 +459,8 @@ CheckpointExchange::LocalState StorageEngine::get_local_state() const {
 
 void StorageEngine::request_state_transfer(LogIndex minimum_index,
                                            const std::vector<ReplicaIndex>& sources) {
+  // A newer checkpoint would take even more memory.
+  if (space_monitor_.is_state_overgrown()) return exchange_.cancel_transfer();
   exchange_.request_transfer(minimum_index, sources, get_local_state());
 }
 
@@ -689,10 +692,24 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
     CIDREL_PROBE("storage.checkpoint_on_request");
     start_checkpoint();
   }
+  // The inputs of finished merges stay until a checkpoint, and during NOSPACE no write causes one.
+  // This one may repeat the published index.
+  if (const uint64_t obsolete_bytes = store_->count_obsolete_published_bytes();
+      lifecycle_ == StorageLifecycle::kServing && !transferred_ &&
+      checkpointer_.get_pending_count() == 0 &&
+      (space_monitor_.is_worth_freeing(obsolete_bytes) ||
+       (obsolete_bytes > 0 && state_files_.lacks_space()))) {
+    start_checkpoint();
+  }
   if (transferred_ && is_obsolete(*transferred_)) drop_transferred_checkpoint();
+  if (!is_state_loaded()) space_monitor_.reset_loaded_bytes();
   space_monitor_.start_measurement(now, executor_.get_table().get_arena(), dedup_index_);
   // A merge would compete with the load for the disk.
-  if (has_table()) state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());
+  if (has_table()) {
+    state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes(),
+                                 executor_.get_table().get_arena().get_live_bytes());
+  }
+  space_monitor_.set_pending_merge_bytes(state_files_.get_pending_output_bytes());
 
   store_->retire_files(dedup_index_.take_obsolete_files());
   store_->limit_spare_files(space_monitor_.get_spare_disk_bytes());

@@ -1,8 +1,15 @@
 #include "wal/block_reader.h"
 
 #include <algorithm>
+#include <array>
 
 namespace cidrel {
+namespace {
+
+// More of them mean that the device has failed.
+constexpr uint64_t kMaxUnreadableBlockCount = 64;
+
+}  // namespace
 
 WalBlockReader::WalBlockReader(SegmentOpener open_segment, uint64_t blocks_per_segment,
                                uint64_t blocks_per_read)
@@ -17,15 +24,33 @@ Result<ConstWalBlock> WalBlockReader::read_block(BlockNumber number) {
       .first<kWalBlockBytes>();
 }
 
+Result<ConstWalBlock> WalBlockReader::read_optional_block(BlockNumber number) {
+  Result<ConstWalBlock> block = read_block(number);
+  if (block || block.get_error().error_number != EIO ||
+      ++unreadable_count_ > kMaxUnreadableBlockCount) {
+    return block;
+  }
+  static constexpr std::array<char, kWalBlockBytes> kZeros{};
+  return ConstWalBlock(kZeros);
+}
+
 Status WalBlockReader::load_blocks(BlockNumber number) {
   const uint64_t segment = number / blocks_per_segment_;
   if (segment != segment_) CIDREL_RETURN_IF_ERROR(select_segment(segment));
   const uint64_t offset = number % blocks_per_segment_ * kWalBlockBytes;
-  const std::span<char> blocks = buffer_.get_bytes().first(
+  std::span<char> blocks = buffer_.get_bytes().first(
       std::min(buffer_.get_bytes().size(), blocks_per_segment_ * kWalBlockBytes - offset));
   size_t read_bytes = 0;
   if (file_) {
-    CIDREL_ASSIGN_OR_RETURN(read_bytes, file_->read_at(offset, blocks));
+    // A failed read may have changed the buffer.
+    first_block_ = end_block_ = 0;
+    Result<size_t> result = file_->read_at(offset, blocks);
+    // The unreadable sector may be in a block that nobody needs.
+    if (!result && result.get_error().error_number == EIO && blocks.size() > kWalBlockBytes) {
+      blocks = blocks.first(kWalBlockBytes);
+      result = file_->read_at(offset, blocks);
+    }
+    CIDREL_ASSIGN_OR_RETURN(read_bytes, std::move(result));
   }
   std::ranges::fill(blocks.subspan(read_bytes), 0);
   first_block_ = number;

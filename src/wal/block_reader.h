@@ -18,6 +18,8 @@ class WalBlockReader {
 
   // The result is valid until the next call.
   Result<ConstWalBlock> read_block(BlockNumber number);
+  // The same for a block that the caller can do without. A few unreadable ones read as zeros.
+  Result<ConstWalBlock> read_optional_block(BlockNumber number);
   // Of the segment that was read last.
   uint64_t get_file_size() const { return file_size_; }
 
@@ -30,6 +32,7 @@ class WalBlockReader {
   AlignedBuffer buffer_;
   std::unique_ptr<File> file_;
   uint64_t file_size_ = 0;
+  uint64_t unreadable_count_ = 0;
   uint64_t segment_ = 0;
   BlockNumber first_block_ = 0;
   BlockNumber end_block_ = 0;

@@ -119,7 +119,10 @@ Result<std::optional<SegmentedLog::LocatedHeader>> SegmentedLog::probe_blocks(
   const BlockNumber immutable_end_block = immutable_end_block_;
   for (BlockNumber number = skip_removed_segments(first_block); number < end_block;
        number = skip_removed_segments(number + 1)) {
-    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, reader.read_block(number));
+    // From `immutable_end_block` on, an unreadable block could hide the log's end.
+    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, number < immutable_end_block
+                                                           ? reader.read_optional_block(number)
+                                                           : reader.read_block(number));
     const BlockInspection inspection = inspect_block(block, number);
     if (inspection.has_stale_sector && number >= immutable_end_block) break;
     const auto header =

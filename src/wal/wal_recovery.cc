@@ -37,10 +37,11 @@ Result<TailSurvey> survey_tail(const SegmentStore& store, BlockNumber first_bloc
   for (uint64_t segment = first_block / blocks_per_segment;
        segment < store.get_manifest().end_segment; ++segment) {
     const BlockNumber number = segment * blocks_per_segment;
-    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, sampler.read_block(number));
+    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, sampler.read_optional_block(number));
     if (inspect_block(block, number).has_current_sector) scan_end = std::max(scan_end, number + 1);
     const BlockNumber last_number = number + blocks_per_segment - 1;
-    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock last_block, sampler.read_block(last_number));
+    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock last_block,
+                            sampler.read_optional_block(last_number));
     if (sampler.get_file_size() < store.get_segment_bytes() ||
         inspect_block(last_block, last_number).has_invalid_sector) {
       survey.short_segments.push_back(segment);
@@ -52,7 +53,7 @@ Result<TailSurvey> survey_tail(const SegmentStore& store, BlockNumber first_bloc
   // An interrupted completion of a segment may have written its last block but not all others.
   for (BlockNumber number = first_block;
        number < std::min(round_up(scan_end, blocks_per_segment), store.get_end_block()); ++number) {
-    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, reader.read_block(number));
+    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, reader.read_optional_block(number));
     const BlockInspection inspection = inspect_block(block, number);
     survey.durable_end = std::max(survey.durable_end, inspection.durable_end);
     if (inspection.has_current_sector) {

@@ -53,6 +53,8 @@ class SimulatedFileSystem::OpenFile : public File {
     CIDREL_RETURN_IF_ERROR(occupy_disk(
         buffer.size(),
         kTransferLatency + disk_.compute_read_delay(std::min(size - offset, buffer.size()))));
+    if (inode_->has_unreadable_byte(offset, buffer.size()))
+      return make_system_error(EIO, "cannot read {}", path_);
     const Bytes& content = inode_->get_content();
     return offset < content.size() ? content.copy(buffer.data(), buffer.size(), offset) : 0;
   }

@@ -96,6 +96,10 @@ class SimulatedFileSystem : public FileSystem {
   auto view_files_from(const std::string& first_path) const {
     return std::ranges::subrange(files_.lower_bound(first_path), files_.end()) | std::views::keys;
   }
+  // Reads of that byte fail with EIO until it is written.
+  void make_unreadable(const std::string& path, uint64_t offset) {
+    files_.at(path)->set_unreadable_offset(offset);
+  }
   size_t get_file_count() const { return files_.size(); }
   const Bytes& get_content(const std::string& path) const { return files_.at(path)->get_content(); }
   void flip_bit(const std::string& path, uint64_t bit_index);

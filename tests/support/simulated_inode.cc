@@ -14,6 +14,7 @@ void SimulatedInode::record_change(uint64_t offset, uint64_t length, bool is_dur
 
 void SimulatedInode::write(uint64_t offset, ByteView data, bool is_durable) {
   if (data.empty()) return;
+  if (has_unreadable_byte(offset, data.size())) unreadable_offset_ = UINT64_MAX;
   record_change(offset, data.size(), is_durable);
   if (offset + data.size() > content_.size()) content_.resize(offset + data.size());
   data.copy(content_.data() + offset, data.size());

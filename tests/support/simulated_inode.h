@@ -19,6 +19,11 @@ class SimulatedInode {
   // A durable write survives a power loss, and does not make earlier writes durable.
   void write(uint64_t offset, ByteView data, bool is_durable);
   void resize(uint64_t size);
+  // Reads of this byte fail until it is written.
+  void set_unreadable_offset(uint64_t offset) { unreadable_offset_ = offset; }
+  bool has_unreadable_byte(uint64_t offset, uint64_t size) const {
+    return unreadable_offset_ >= offset && unreadable_offset_ - offset < size;
+  }
   void sync() { changes_.clear(); }
 
   // Leaves each sector, and the size, at one of its versions since the last sync. From the newest
@@ -38,6 +43,7 @@ class SimulatedInode {
 
   Bytes content_;
   uint64_t number_;
+  uint64_t unreadable_offset_ = UINT64_MAX;
   std::vector<Change> changes_;
 };
 

@@ -162,6 +162,17 @@ void CheckpointStore::limit_spare_files(uint64_t max_bytes) {
   spare_files_.set_capacity(std::min(max_bytes, published_bytes));
 }
 
+uint64_t CheckpointStore::count_obsolete_published_bytes() const {
+  const std::lock_guard lock(mutex_);
+  if (!published_ || retired_sizes_.empty()) return 0;
+  uint64_t byte_count = 0;
+  for (const CheckpointFile& file : published_->list_files()) {
+    if (const auto retired = retired_sizes_.find(file.name); retired != retired_sizes_.end())
+      byte_count += retired->second;
+  }
+  return byte_count;
+}
+
 bool CheckpointStore::has_retired_files() const {
   const std::lock_guard lock(mutex_);
   return !retired_sizes_.empty() || spare_files_.has_surplus();

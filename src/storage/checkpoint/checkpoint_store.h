@@ -59,6 +59,9 @@ class CheckpointStore {
   void reinstate_files(const std::vector<CheckpointFile>& files);
   // Limits the spare files to `max_bytes`, and to the size of the published checkpoint.
   void limit_spare_files(uint64_t max_bytes);
+  uint64_t count_retired_bytes() const;
+  // The size of the retired files that the published manifest still names.
+  uint64_t count_obsolete_published_bytes() const;
   // Spare files beyond their limit count as retired.
   bool has_retired_files() const;
   // Blocks. Makes spare files of the retired files that no pin protects, and removes those beyond
@@ -67,7 +70,6 @@ class CheckpointStore {
 
  private:
   Status write_manifests(const Manifest& manifest);
-  uint64_t count_retired_bytes() const;
   // Returns an unprotected retired name and forgets it, or returns an empty name.
   std::string take_removable_name();
 

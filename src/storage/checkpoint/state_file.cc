@@ -14,6 +14,8 @@ constexpr uint64_t kHashCount = uint64_t{1} << 32;
 constexpr size_t kMergeChunkBytes = size_t{128} << 10;
 constexpr uint64_t kMinBytesPerLoadPart = uint64_t{8} << 20;
 constexpr uint64_t kMaxLoadPartCount = 16;
+// Each loading thread has a cursor for each file, which takes about 330 KB with the largest values.
+constexpr size_t kMaxLoadCursorCount = 384;
 
 // A binary heap of the cursors that have a current mutation: by key, and then from the oldest file.
 class CursorHeap {
@@ -178,14 +180,20 @@ Result<CheckpointFile> write_state_file(const MutationBuffer& buffer, const Stat
 }
 
 Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs, bool is_base,
-                                         const StateFileTarget& target) {
+                                         const StateFileTarget& target,
+                                         const std::function<Status(uint64_t)>& check_size) {
   CIDREL_ASSIGN_OR_RETURN(
       const StateFileGroup group,
       StateFileGroup::open(target.store.get_file_system(), target.store.get_directory(), inputs,
                            kMergeChunkBytes));
+  uint64_t checked_bytes = 0;
   // In a state of constant size, a merge drops about half of its input.
   return create_state_file(target, sum_file_sizes(inputs) / 2, [&](StateFileWriter& writer) {
-    return group.visit_newest(0, kHashCount, [&](Mutation mutation) {
+    return group.visit_newest(0, kHashCount, [&](Mutation mutation) -> Status {
+      if (check_size && writer.get_size() != checked_bytes) {
+        checked_bytes = writer.get_size();
+        CIDREL_RETURN_IF_ERROR(check_size(checked_bytes));
+      }
       return is_base && mutation.get_record().is_tombstone() ? Status()
                                                              : writer.add_mutation(mutation);
     });
@@ -206,9 +214,11 @@ Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
   // Also for one part, so that a load checks every byte of the files.
   CIDREL_RETURN_IF_ERROR(group.read_indexes());
 
+  const size_t thread_count = std::clamp<size_t>(
+      kMaxLoadCursorCount / std::max<size_t>(manifest.state_files.size(), 1), 1, part_count);
   std::vector<std::unique_ptr<StateTable>> parts(part_count);
   CIDREL_RETURN_IF_ERROR(run_parallel_tasks(runner_factory, "state-load", TaskPriority::kCatchUp,
-                                            part_count, part_count, [&](size_t index) {
+                                            thread_count, part_count, [&](size_t index) {
                                               const uint64_t hash_count = kHashCount / part_count;
                                               parts[index] = std::make_unique<StateTable>();
                                               return group.apply_range(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -25,9 +26,11 @@ Result<CheckpointFile> write_state_file(const MutationBuffer& buffer, const Stat
                                         uint64_t expected_bytes = 0);
 
 // `inputs` are consecutive, oldest first. `is_base` says that no older file exists, so that
-// tombstones can be dropped.
+// tombstones can be dropped. `check_size` may be empty. It gets the output's size so far, and its
+// Error ends the merge.
 Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs, bool is_base,
-                                         const StateFileTarget& target);
+                                         const StateFileTarget& target,
+                                         const std::function<Status(uint64_t)>& check_size = {});
 
 // Fails with EBADMSG unless the result has the manifest's table hash. With `runner_factory` a large
 // table loads in parallel, in at least `min_part_count` ranges of hashes. Its runners get no

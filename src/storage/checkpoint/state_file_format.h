@@ -41,6 +41,7 @@ class StateFileWriter {
     block_.append(mutation.get_encoding());
     return block_.size() < block_bytes_ ? Status() : write_block();
   }
+  uint64_t get_size() const { return output_.get_size(); }  // Of the written blocks.
   Result<BlockFileDigest> finish();
 
  private:

@@ -42,24 +42,72 @@ void StateFileSet::reset(std::vector<CheckpointFile> files) {
 
 void StateFileSet::add_file(CheckpointFile file) { files_.push_back(std::move(file)); }
 
-void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
+void StateFileSet::start_due_merge(uint64_t usable_disk_bytes, uint64_t state_bytes) {
   // Merges that keep up leave about this many files.
   const uint64_t usual_count = 2 * options_.merge_fan_in;
   backlog_.set_amount(is_merging_ ? std::max(files_.size(), usual_count) - usual_count : 0,
                       4 * usual_count);
   if (is_merging_ || has_damaged_file_) return;
-  const MergePlan plan = plan_merge(files_, options_.merge_fan_in);
+  if (files_.empty()) return;
+  state_bytes = std::max<uint64_t>(state_bytes, 1);
+  // The oldest file is usually the output of the previous merge of all files.
+  const uint64_t full_bytes =
+      file_bytes_per_state_byte_
+          ? static_cast<uint64_t>(static_cast<double>(state_bytes) * *file_bytes_per_state_byte_)
+          : files_.front().digest.size;
+  const auto estimate_output = [&](MergePlan plan) {
+    const auto inputs = std::span(files_).subspan(plan.begin, plan.end - plan.begin);
+    return std::min(sum_file_sizes(inputs), full_bytes);
+  };
+  const bool is_last_chance = files_.size() > 1 && usable_disk_bytes < full_bytes * 3 / 2 &&
+                              sum_file_sizes(files_) > full_bytes * 5 / 4;
+  MergePlan plan = is_last_chance ? MergePlan{0, std::min(files_.size(), kMaxMergeInputs)}
+                                  : plan_merge(files_, options_.merge_fan_in);
+  lacks_space_ = estimate_output(plan) > usable_disk_bytes;
+  // A smaller merge would take the space that the removal of obsolete files is about to free.
+  if (lacks_space_ && estimate_output(plan) <= usable_disk_bytes + store_.count_retired_bytes())
+    return;
+  // A merge of the newer files frees space too, and limits their count.
+  while (estimate_output(plan) > usable_disk_bytes) {
+    const size_t begin = plan.begin + 1;
+    plan = plan_merge(std::span(files_).subspan(begin), options_.merge_fan_in);
+    plan = {begin + plan.begin, begin + plan.end};
+  }
+  if (plan.begin == plan.end) return;
+  expected_output_bytes_ = estimate_output(plan);
+  start_merge(plan, usable_disk_bytes, state_bytes);
+}
+
+uint64_t StateFileSet::get_pending_output_bytes() const {
+  return is_merging_
+             ? expected_output_bytes_ - std::min(expected_output_bytes_, output_bytes_.load())
+             : 0;
+}
+
+void StateFileSet::start_merge(MergePlan plan, uint64_t max_bytes, uint64_t state_bytes) {
   const auto inputs = std::span(files_).subspan(plan.begin, plan.end - plan.begin);
-  if (inputs.empty() || sum_file_sizes(inputs) > usable_disk_bytes) return;
   is_merging_ = true;
+  output_bytes_ = 0;
+  const auto check_size = [this, max_bytes](uint64_t byte_count) -> Status {
+    output_bytes_ = byte_count;
+    if (byte_count <= max_bytes) return {};
+    return make_system_error(ENOSPC, "a merge of state files exceeds {} bytes", max_bytes);
+  };
   submit_with_result(
       *runner_,
       [pin = store_.pin_manifest({.state_files = {inputs.begin(), inputs.end()}}),
-       is_base = plan.begin == 0, target = StateFileTarget{store_, options_.state_block_bytes}] {
-        return merge_state_files(pin->state_files, is_base, target);
-      },
-      [this, plan, generation = generation_](const Result<CheckpointFile>& output) {
+       is_base = plan.begin == 0, target = StateFileTarget{store_, options_.state_block_bytes},
+       check_size] { return merge_state_files(pin->state_files, is_base, target, check_size); },
+      [this, plan, max_bytes, divisor = static_cast<double>(state_bytes),
+       is_full = inputs.size() == files_.size(),
+       generation = generation_](const Result<CheckpointFile>& output) {
         is_merging_ = false;
+        if (output && is_full) {
+          file_bytes_per_state_byte_ = static_cast<double>(output->digest.size) / divisor;
+        } else if (output_bytes_ > max_bytes) {
+          // The same merge must not be repeated without more space.
+          file_bytes_per_state_byte_ = 1.25 * static_cast<double>(output_bytes_) / divisor;
+        }
         if (generation == generation_) {
           finish_merge(plan, output);
         } else if (output) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -36,13 +38,19 @@ class StateFileSet {
   // Retires the current files.
   void reset(std::vector<CheckpointFile> files);
 
-  // Starts a merge if one is due and its output would fit in `usable_disk_bytes`.
-  void start_due_merge(uint64_t usable_disk_bytes);
+  // Starts the largest due merge whose output should fit in `usable_disk_bytes`. `state_bytes` is
+  // the size of the live records. A merge of all files is due early if it would not fit later.
+  void start_due_merge(uint64_t usable_disk_bytes, uint64_t state_bytes);
+  // Whether the last call has postponed a merge for lack of space.
+  bool lacks_space() const { return lacks_space_; }
+  // What the running merge is expected to write yet.
+  uint64_t get_pending_output_bytes() const;
   // Allows merges again after one has failed.
   void resume_merges() { has_damaged_file_ = false; }
   void report_metrics(MetricSink& sink) const;
 
  private:
+  void start_merge(MergePlan plan, uint64_t max_bytes, uint64_t state_bytes);
   void finish_merge(MergePlan plan, const Result<CheckpointFile>& output);
 
   const StorageOptions& options_;
@@ -52,6 +60,10 @@ class StateFileSet {
   uint64_t generation_ = 0;
   bool is_merging_ = false;
   bool has_damaged_file_ = false;
+  bool lacks_space_ = false;
+  std::optional<double> file_bytes_per_state_byte_;  // As a merge has shown it.
+  uint64_t expected_output_bytes_ = 0;
+  std::atomic<uint64_t> output_bytes_ = 0;  // Of the running merge.
   uint64_t merged_bytes_ = 0;
   IoBacklog backlog_;
   std::unique_ptr<TaskRunner> runner_;

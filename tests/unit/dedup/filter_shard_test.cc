@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "dedup/filter_store.h"
 #include "support/simulated_file_system.h"
 
 namespace cidrel::simulation {
@@ -67,6 +68,21 @@ class FilterShardTest : public testing::Test {
   std::vector<IdentifiedRun> runs_;
   std::shared_ptr<const FilterShard> filter_;
 };
+
+TEST_F(FilterShardTest, LoadDropsTheEntriesOfAnExpiredRun) {
+  for (int run = 0; run < 8; ++run) add_run(10'000);
+  const FilterFiles files{&disk_, "/filters"};
+  const ShardRange range{kPrefixBits, kPrefixBits};
+  ASSERT_TRUE(files.write_shard(/*tier=*/3, range, *filter_, runs_));
+  const uint64_t stored_bytes = filter_->get_memory_bytes();
+  runs_.erase(runs_.begin());
+  std::vector<RunId> stored_ids;
+  std::optional<ReadFailure> failure;
+  filter_ = files.load_shard(/*tier=*/3, range, runs_, stored_ids, failure);
+  ASSERT_TRUE(filter_);
+  EXPECT_LT(filter_->get_memory_bytes(), stored_bytes * 15 / 16);
+  expect_one_match_for_each_key();
+}
 
 TEST_F(FilterShardTest, NeedsUnderTwoAndAHalfBitsForEachKeyBeyondItsRemainderAndTag) {
   constexpr double kKeyCount = 200'000;

@@ -2,6 +2,7 @@
 
 #include "storage/checkpoint/state_file_set.h"
 #include "support/simulated_file_system.h"
+#include "support/simulated_task_runner.h"
 
 namespace cidrel {
 namespace {
@@ -47,6 +48,28 @@ TEST(StateFileTest, MergesOfAnyRangeKeepTheStateDespiteHashCollisions) {
   ++manifest.summary.table_hash.low;
   EXPECT_EQ(load_state_table(file_system, "/checkpoint", manifest).get_error().error_number,
             EBADMSG);
+}
+
+TEST(StateFileTest, LoadOfManyFilesUsesFewThreads) {
+  struct CountingFactory : TaskRunnerFactory {
+    explicit CountingFactory(simulation::Scheduler& scheduler) : factory(scheduler) {}
+    std::unique_ptr<TaskRunner> create_runner(std::string_view name,
+                                              TaskPriority priority) override {
+      ++runner_count;
+      return factory.create_runner(name, priority);
+    }
+    simulation::SimulatedTaskRunnerFactory factory;
+    int runner_count = 0;
+  };
+  simulation::Scheduler scheduler;
+  simulation::SimulatedFileSystem file_system(scheduler);
+  CheckpointStore store(file_system, "/", 1);
+  Manifest manifest;
+  while (manifest.state_files.size() < 150)
+    manifest.state_files.push_back(*write_state_file(MutationBuffer(), {store, 100}));
+  CountingFactory factory(scheduler);
+  ASSERT_TRUE(load_state_table(file_system, "/", manifest, &factory, /*min_part_count=*/16));
+  EXPECT_EQ(factory.runner_count, 1);
 }
 
 TEST(StateFileTest, LoadInPartsJoinsFilesOfBothVersionsIntoAUsableTable) {

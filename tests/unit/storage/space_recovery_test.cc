@@ -1,0 +1,108 @@
+// NOSPACE ends once space can be freed, and the state stays within the memory.
+
+#include <gmock/gmock.h>
+
+#include "support/metric_table.h"
+#include "unit/storage/storage_harness.h"
+
+namespace cidrel::testing_support {
+namespace {
+
+class SpaceRecoveryTest : public testing::Test, public StorageHarness {
+ protected:
+  double get_metric(const std::string& name) { return collect_metric_table(*storage).at(name); }
+
+  // Each call writes one state file.
+  void credit_accounts(uint64_t first, uint64_t count) {
+    for (uint64_t number = first; number < first + count; ++number) {
+      const Hash128 name = compute_hash128(encode_values(number));
+      commit_line(fmt::format("LEDGER.CREDIT id-{} {:x}{:x} 1", storage->get_commit_position(),
+                              name.high, name.low));
+    }
+    write_checkpoint();
+  }
+  // It lets a merge take `usable_bytes`, and exhausts the disk.
+  void limit_disk(uint64_t usable_bytes) {
+    file_system.set_capacity(file_system.get_used_bytes() + kReserveBytes / 2 + usable_bytes);
+  }
+  void open_with_rare_checkpoints() {
+    options.storage.checkpoint_interval_bytes = 64 << 20;
+    options.storage.disk_reserve_bytes = kReserveBytes;
+    options.storage.merge_fan_in = 1000;
+    ASSERT_TRUE(open_storage());
+  }
+  void reopen_with_merges(uint64_t usable_bytes) {
+    options.storage.merge_fan_in = 4;
+    close_storage();
+    limit_disk(usable_bytes);
+    ASSERT_TRUE(open_storage());
+    run_for(500ms);
+  }
+
+  static constexpr uint64_t kReserveBytes = 8 << 20;
+};
+
+TEST_F(SpaceRecoveryTest, MergeIsAdmittedByItsOutputAndFreesItsInputsWithoutAWrite) {
+  open_with_rare_checkpoints();
+  for (int pass = 0; pass < 12; ++pass) credit_accounts(0, 1000);
+  const StateSummary summary = storage->get_committed_summary();
+  reopen_with_merges(static_cast<uint64_t>(get_metric("state_disk_bytes")) / 2);
+  EXPECT_EQ(list_checkpoint_files("state-").size(), 1);
+  ASSERT_TRUE(open_storage());
+  EXPECT_TRUE(storage->get_committed_summary() == summary);
+}
+
+TEST_F(SpaceRecoveryTest, NewerFilesAreMergedIfAllDoNotFit) {
+  open_with_rare_checkpoints();
+  credit_accounts(0, 2000);
+  const double base_bytes = get_metric("state_disk_bytes");
+  for (int pass = 0; pass < 30; ++pass) credit_accounts(0, 100);
+  reopen_with_merges(static_cast<uint64_t>(base_bytes) * 3 / 4);
+  EXPECT_LT(get_metric("state_disk_bytes"), 1.5 * base_bytes);
+}
+
+TEST_F(SpaceRecoveryTest, AllFilesAreMergedWhileTheOutputStillFits) {
+  open_with_rare_checkpoints();
+  credit_accounts(0, 2000);
+  const double base_bytes = get_metric("state_disk_bytes");
+  credit_accounts(0, 1800);
+  reopen_with_merges(static_cast<uint64_t>(1.4 * base_bytes));
+  EXPECT_EQ(list_checkpoint_files("state-").size(), 1);
+}
+
+class OvergrownStateTest : public SpaceRecoveryTest {
+ protected:
+  OvergrownStateTest() {
+    options.storage = {.state_memory_bytes = 1 << 20, .maintenance_interval = 5ms};
+    options.dedup = {};
+    options.history = {};
+    memory = {.available_bytes = 100 << 20, .total_bytes = 512 << 20};
+  }
+
+  // Returns false once execution stays blocked.
+  bool grow_state(uint64_t byte_count) {
+    const double end_bytes = get_metric("state_memory_bytes") + static_cast<double>(byte_count);
+    while (get_metric("state_memory_bytes") < end_bytes) {
+      Lines lines;
+      for (int count = 0; count < 1000; ++count, ++account_count_)
+        lines.push_back(fmt::format("LEDGER.CREDIT {0} {0:0128} 1", account_count_));
+      const BatchHeader header{.known_position = storage->get_commit_position()};
+      if (!commit_payload(build_payload(commands, lines, header))) return false;
+      run_for(5ms);
+    }
+    return true;
+  }
+
+  uint64_t account_count_ = 0;
+};
+
+TEST_F(OvergrownStateTest, ExecutionStopsOnlyWhileMemoryIsLow) {
+  ASSERT_TRUE(open_storage());
+  EXPECT_TRUE(grow_state(32 << 20));
+  EXPECT_FALSE(grow_state(48 << 20));
+  memory.available_bytes = 400 << 20;
+  EXPECT_TRUE(grow_state(1 << 20));
+}
+
+}  // namespace
+}  // namespace cidrel::testing_support
