@@ -46,4 +46,3 @@ checks, and an idle log with 8 predecessors adds its archive fork without waitin
 - A replica that joins a sibling may already have named its own ID in a checkpoint or in `identity.lineage`. A restart before it
   replaces them is refused.
 - An abandoned disk that ran on without a commit or a view change passes as a late one. Its disk marks can make a peer recover.
-- The simulator's random faults never copy more than f disks, so only the scenarios reach a renewal.

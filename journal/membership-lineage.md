@@ -14,7 +14,7 @@ unfinished takeover moved a serving cluster into a generation that its log never
 | How is a clone told from a restore? | By the direction of the contact. An announcement moves a member only within its log. It changes logs only for an answer from an address that it has itself | Comparing lineages: they are equal. "Unless my log serves": a clone would capture the original during any outage |
 | How do old voters find their successor? | A serving voter asks its silent members over TCP | The successor remembers removed members: it needs stored addresses and slots, and a clone would do the same |
 | When may a renewal stop a member? | If it serves, and the member's log has not served for 10 s or since the start of the process | Always: a mistaken restore of former voters would stop the real log |
-| Two logs that replace the same one? | They ignore each other. A member stops only if most of its voters' addresses serve the other | The higher epoch: it would discard a renewal's acknowledged writes |
+| Two logs that replace the same one? | The one that has not been serving stops. If both have, the renewal stops. Either keeps its data | The higher epoch alone: a lost standby that returns would end a renewal. Ignoring each other: built first, and a tester spent funds twice |
 | How is a takeover undone? | It is not begun: the generation and the plan arrive in one call. Only an established log spreads | Holding the forced generation in memory: its recovery writes metadata |
 | How does an absent voter keep its vote? | It takes the seal's tokens over, on local evidence | Incarnations in the seal: a format change. Refusing the change: a dead voter must stay replaceable |
 | What becomes of a pending seal at a loss? | It ends only a generation of its own epoch | Dropping it: a committed one at the base of the log would remain |

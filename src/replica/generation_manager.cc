@@ -232,6 +232,13 @@ void GenerationManager::offer_own_knowledge() {
     continued.epoch = replica_->get_view_epoch();
     offer_membership(continued);
   }
+  // An empty disk may have taken the epoch from another log with the same generation.
+  if (const uint64_t epoch = replica_->get_view_epoch();
+      membership_.epoch > epoch && get_epoch(membership_.first_view) <= epoch && !offer_ &&
+      replica_->is_log_serving()) [[unlikely]] {
+    offer_ = {MembershipDecision::Action::kAdopt, {membership_}};
+    offer_->report.membership.epoch = epoch;
+  }
 }
 
 // An empty directory may have taken its ID from an outdated list.
@@ -271,6 +278,7 @@ Status GenerationManager::adopt_offer(ClockReading now) {
   if (action == Action::kStop) {
     if (role_ == MemberRole::kSuspended) role_ = MemberRole::kLearner;
     replica_->stop_on_contradiction(std::move(reason));
+    selector_ = {};  // Its log no longer counts as having served recently.
     return {};
   }
   Membership& next = report.membership;

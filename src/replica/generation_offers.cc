@@ -10,7 +10,12 @@ namespace cidrel {
 
 ReportedLog GenerationManager::describe_log() {
   const LocalMember own = replica_->describe_member(membership_);
-  ReportedLog log{.view = own.view, .is_serving = !is_suspended() && replica_->is_log_serving()};
+  // A new log serves a moment before its Membership has its epoch.
+  ReportedLog log{.view = own.view,
+                  .is_serving = !is_suspended() && membership_.epoch >= get_epoch(own.view) &&
+                                replica_->is_log_serving()};
+  log.has_served_recently = selector_.record_service(poll_time_, log.is_serving) &&
+                            membership_.find_voter_index(parameters_.member.name);
   // An empty disk may have the ID that `cidrel format` drew.
   if (!own.is_blank() || !own.lineage.replaced_ids.empty() || log.is_serving)
     log.lineage = own.lineage;

@@ -46,13 +46,20 @@ bool is_log_served(std::span<const MembershipReport> reports, LogId id) {
   });
 }
 
+bool is_log_in_use(std::span<const MembershipReport> reports, LogId id) {
+  return std::ranges::any_of(reports, [&](const MembershipReport& report) {
+    return (report.log.is_serving || report.log.has_served_recently) && report.log.lineage.id == id;
+  });
+}
+
 const MembershipReport* choose_current_report(std::span<const MembershipReport> reports) {
   const auto compute_rank = [&](const MembershipReport& report) {
     const LogId id = get_reported_log_id(report);
     const Membership& membership = report.membership;
     return std::tuple(!is_log_replaced(reports, id),
                       is_log_served(reports, id) && !is_provisional(membership), membership.epoch,
-                      membership.get_generation(), membership.versions, report.log.is_serving);
+                      membership.get_generation(), !is_provisional(membership), membership.versions,
+                      report.log.is_serving);
   };
   return reports.empty() ? nullptr : &*std::ranges::max_element(reports, {}, compute_rank);
 }

@@ -21,6 +21,8 @@ bool descends_from_log(const Membership& membership, LogId id);
 // Returns the reporter's log, or else that of the seal, or 0.
 LogId get_reported_log_id(const MembershipReport& report);
 bool is_log_served(std::span<const MembershipReport> reports, LogId id);
+// The same, but it also holds during a short outage.
+bool is_log_in_use(std::span<const MembershipReport> reports, LogId id);
 
 // Chooses for a node that has no log of its own. A log that another has replaced does not count,
 // and a serving one precedes the rest. Returns null if `reports` is empty.

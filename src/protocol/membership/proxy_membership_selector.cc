@@ -21,14 +21,21 @@ ReportedLog ProxyMembershipSelector::describe_log() {
 
 bool ProxyMembershipSelector::continues_log(const MembershipReport& report) const {
   const Membership& membership = report.membership;
-  if (!membership.supersedes(membership_) || is_provisional(membership)) return false;
+  // An empty disk may have reported the generation with the epoch of another log.
+  Membership own = membership_;
+  if (!is_forced(own)) own.epoch = get_epoch(own.first_view);
+  if (!membership.supersedes(own) || is_provisional(membership) ||
+      can_exchange_messages(membership, own)) {
+    return false;
+  }
   const LogId sender_id = report.log.lineage.get_stable_id();
   if (log_id_ == LogId{}) {
-    return report.log.is_serving || sender_id == LogId{} ||
+    return report.log.is_serving || lacks_reported_log(report) ||
            membership.is_same_generation(membership_);
   }
   if (sender_id != LogId{}) return sender_id == log_id_;
-  return membership.is_same_generation(membership_) || descends_from_log(membership, log_id_);
+  return membership.is_same_generation(membership_) ||
+         (lacks_reported_log(report) && descends_from_log(membership, log_id_));
 }
 
 void ProxyMembershipSelector::record_log(const ReportedLog& log) {
@@ -41,7 +48,7 @@ void ProxyMembershipSelector::record_log(const ReportedLog& log) {
 
 bool ProxyMembershipSelector::handle_announcement(const MembershipReport& report) {
   update_log_id();
-  if (!continues_log(report)) return false;
+  if (!continues_log(report)) return can_exchange_messages(report.membership, membership_);
   record_log(report.log);
   adopt_membership_(report.membership);
   return true;
@@ -50,6 +57,7 @@ bool ProxyMembershipSelector::handle_announcement(const MembershipReport& report
 void ProxyMembershipSelector::handle_discovery(std::vector<MembershipReport> reports) {
   const bool is_ready = update_log_id();
   if (is_ready) discovered_log_id_ = log_id_;
+  const bool is_first_discovery = !std::exchange(has_discovered_, true);
   for (const MembershipReport& report : reports) {
     if (report.log.lineage.id == log_id_) record_log(report.log);
   }
@@ -64,8 +72,11 @@ void ProxyMembershipSelector::handle_discovery(std::vector<MembershipReport> rep
   const bool corrects_founders = membership_.get_generation() == 0 && selected_id_ == LogId{} &&
                                  membership.get_voter_count() < membership_.get_voter_count();
 
+  // A renewal may come from a mistaken restore, so it takes no running proxy from a log in use.
+  const bool is_successor = lineage.replaces_log(log_id_) &&
+                            (is_first_discovery || lineage.find_renewal_point(log_id_) == nullptr);
   if (current->log.is_serving && lineage.id != log_id_ &&
-      (lineage.replaces_log(log_id_) || !(is_ready || is_log_served(reports, log_id_)))) {
+      (is_successor || !(is_ready || is_log_in_use(reports, log_id_)))) {
     record_log(current->log);
     if (can_exchange_messages(membership, membership_) && !corrects_founders) return;
     CIDREL_PROBE("membership.proxy_followed_serving_log");

@@ -44,6 +44,7 @@ class ProxyMembershipSelector final : public MembershipFollower {
   LogId log_id_;  // The newer of `selected_id_` and the ID of an adopted report.
   LogId discovered_log_id_;
   std::set<LogId> replaced_ids_;
+  bool has_discovered_ = false;
 };
 
 }  // namespace cidrel

@@ -14,6 +14,8 @@ using Reports = std::span<const MembershipReport>;
 
 // It outlasts a view change, and an accept-loss that reaches the replicas one after the other.
 constexpr Duration kOutageTimeout = 10s;
+// A log that returns from an outage may serve for a moment before its first discovery stops it.
+constexpr Duration kTakeoverConfirmationTime = 1500ms;
 
 bool holds_point(const ReplicaLog& log, const LogPoint& point) {
   return point.index >= log.get_base_index() && point.index <= log.get_last_index() &&
@@ -67,8 +69,9 @@ bool is_loss_successor(const LocalMember& own, LogId own_id, const MembershipRep
   const LogLineage& lineage = report.log.lineage;
   if (membership.epoch <= get_epoch(own.view) || is_provisional(membership)) return false;
   if (lineage.replaces_log(own_id)) return true;
-  // The reporter has yet to join that log, or does not name its own.
-  return (lineage.id == LogId{} || lineage.id == own_id) &&
+  // The reporter has discovered that log, and has yet to join it. An empty disk proves nothing: it
+  // may have taken its Membership from a clone.
+  return (lineage.id == own_id || lacks_reported_log(report)) &&
          !membership.is_same_generation(own.membership) && descends_from_log(membership, own_id);
 }
 
@@ -159,7 +162,12 @@ bool ReplicaMembershipSelector::accepts_announcement(const LocalMember& own,
                                                      const MembershipReport& report) {
   if (!report.membership.supersedes(own.membership)) return false;
   if (own.lineage.id == LogId{} || own.disk_state == DiskState::kNewlyFormatted) {
-    const bool is_trusted = report.log.is_serving || report.log.lineage.id == LogId{};
+    const bool is_same_lineage =
+        own.membership.get_generation() == 0 ||
+        (report.membership.epoch == own.membership.epoch &&
+         get_reported_log_id({report.membership}) == get_reported_log_id({own.membership}));
+    const bool is_trusted =
+        is_same_lineage && (report.log.is_serving || lacks_reported_log(report));
     if ((own.is_empty || own.lineage.id == LogId{}) && is_trusted &&
         report.membership.epoch >= get_epoch(own.view)) {
       return true;
@@ -172,6 +180,7 @@ bool ReplicaMembershipSelector::accepts_announcement(const LocalMember& own,
 
 std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
     MonotonicTime now, const LocalMember& own, Reports reports) {
+  has_discovered_ = true;
   const MembershipReport* current = choose_current_report(reports);
   if (current == nullptr) return std::nullopt;
   const Membership& membership = current->membership;
@@ -194,6 +203,8 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
   const MonotonicTime predecessor_time = std::exchange(predecessor_time_, kNever);
   if (auto decision = find_continuation(own, own_id, reports)) return decision;
   if (auto decision = find_forked_log(own, reports)) return decision;
+  const bool is_in_use = now - kOutageTimeout < serving_time_ || is_log_in_use(reports, own_id);
+  if (auto decision = find_sibling_takeover(now, own, is_in_use, reports)) return decision;
   if (!current->log.is_serving) return std::nullopt;
   const LogId serving_id = current->log.lineage.id;
   if (serving_id == own_id) {
@@ -201,10 +212,37 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
     return MembershipDecision{Action::kRewind, *current};
   }
   // LineageTracker and Learner decide within a generation.
-  if (now - kOutageTimeout < serving_time_ || can_exchange_messages(membership, own.membership))
-    return std::nullopt;
+  if (is_in_use || can_exchange_messages(membership, own.membership)) return std::nullopt;
   if (own.lineage.replaces_log(serving_id)) predecessor_time_ = std::min(predecessor_time, now);
   return evaluate_serving_log(now, own, *current, reports);
+}
+
+bool ReplicaMembershipSelector::record_service(MonotonicTime now, bool is_serving) {
+  // Until then, the member does not know whether another log has taken the place of its own.
+  if (is_serving && has_discovered_) serving_time_ = now;
+  return now - kOutageTimeout < serving_time_;
+}
+
+// Copies of the old voters may have renewed a log that the operator had already given up.
+std::optional<MembershipDecision> ReplicaMembershipSelector::find_sibling_takeover(
+    MonotonicTime now, const LocalMember& own, bool is_in_use, Reports reports) {
+  const auto takeover = std::ranges::find_if(reports, [&](const MembershipReport& report) {
+    return report.log.is_serving && get_epoch(report.log.view) > get_epoch(own.view) &&
+           std::ranges::any_of(own.lineage.replaced_ids, [&](LogId id) {
+             const RenewalPoint* point = own.lineage.find_renewal_point(id);
+             return point != nullptr && get_epoch(point->view) == get_epoch(own.view) &&
+                    report.log.lineage.replaces_log(id);
+           });
+  });
+  takeover_time_ = takeover == reports.end() ? kNever : std::min(takeover_time_, now);
+  if (takeover == reports.end() || (is_in_use && now - kTakeoverConfirmationTime < takeover_time_))
+    return std::nullopt;
+  return MembershipDecision{
+      Action::kStop, *takeover,
+      fmt::format(
+          "log_id {:?} resumed from copies of a log that accept-loss has replaced by the "
+          "serving log_id {:?}, so this replica may have the only copy of acknowledged writes",
+          format_log_id(own.lineage.id), format_log_id(takeover->log.lineage.id))};
 }
 
 std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_serving_log(
@@ -222,7 +260,9 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_serving_lo
   };
   if (own.is_empty && get_epoch(own.view) == 0) return MembershipDecision{Action::kRewind, serving};
   const LogId own_id = own.lineage.get_stable_id();
-  if (lineage.replaces_log(own_id) && serving.membership.epoch == get_epoch(own.view)) {
+  if (lineage.replaces_log(own_id)) {
+    // A successor whose report is outdated. A later discovery joins it.
+    if (get_epoch(serving.log.view) > get_epoch(own.view)) return std::nullopt;
     const RenewalPoint* point = lineage.find_renewal_point(own_id);
     if (point != nullptr && get_generation(point->view) >= own.membership.get_generation() &&
         !has_unrenewed_writes(own, *point)) {
@@ -237,6 +277,11 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_serving_lo
        now - kOutageTimeout < predecessor_time_)) {
     return std::nullopt;
   }
+  const bool is_sibling_renewal = lineage.is_renewed && !own.lineage.replaces_log(lineage.id) &&
+                                  own.lineage.replaces_log(lineage.get_predecessor_id()) &&
+                                  !own.lineage.is_renewed;
+  if (is_sibling_renewal)
+    return stop_member("resumed from copies of the log that this one replaces");
   const auto voter_count = std::ranges::count_if(own.membership.voters, [&](const Member& voter) {
     return std::ranges::any_of(reports, [&](const MembershipReport& report) {
       return report.log.name == voter.name && report.log.lineage.id == lineage.id;

@@ -51,13 +51,20 @@ class ReplicaMembershipSelector {
   // `reports` are the answers to a discovery, and the member's own report from its start.
   std::optional<MembershipDecision> evaluate_discovery(MonotonicTime now, const LocalMember& own,
                                                        std::span<const MembershipReport> reports);
+  // Call it about every second. Returns whether the member's log has served in the last few.
+  bool record_service(MonotonicTime now, bool is_serving);
 
  private:
+  std::optional<MembershipDecision> find_sibling_takeover(
+      MonotonicTime now, const LocalMember& own, bool is_in_use,
+      std::span<const MembershipReport> reports);
   std::optional<MembershipDecision> evaluate_serving_log(MonotonicTime now, const LocalMember& own,
                                                          const MembershipReport& serving,
                                                          std::span<const MembershipReport> reports);
 
   MonotonicTime serving_time_ = MonotonicTime::min();  // When its own log was last found serving.
+  bool has_discovered_ = false;
+  MonotonicTime takeover_time_ = kNever;     // Since when find_sibling_takeover() has found one.
   MonotonicTime predecessor_time_ = kNever;  // Since when a log that its own replaces has served.
 };
 

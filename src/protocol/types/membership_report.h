@@ -14,7 +14,9 @@ struct ReportedLog {
   LogLineage lineage;  // Its ID is 0 for an empty disk.
   View view;
   bool is_serving = false;  // The log has a leader that a majority follows.
-  CIDREL_FIELDS(name, lineage, view, is_serving)
+  // The node is a voter, and that was true a few seconds ago.
+  bool has_served_recently = false;
+  CIDREL_FIELDS(name, lineage, view, is_serving, has_served_recently)
 };
 
 struct MembershipReport {
@@ -28,6 +30,9 @@ inline MembershipReport decode_report(Membership membership, ByteView encoded_lo
   if (!ByteReader(encoded_log).read(report.log)) report.log = {};
   return report;
 }
+
+// Its sender has an earlier release, so it may hold the log of its Membership without saying so.
+inline bool lacks_reported_log(const MembershipReport& report) { return report.log.name.empty(); }
 
 // The part of a node that chooses its Membership from what other nodes report.
 class MembershipFollower {

@@ -137,6 +137,55 @@ TEST_P(LineageScenario, RenewalDoesNotStopAServingMajority) {
   EXPECT_THAT(call_command(0, {"LEDGER.BALANCE", "account"}).status, HasSubstr("-TIMEOUT"));
 }
 
+TEST_P(LineageScenario, ShortOutageDoesNotYieldToAMistakenRestore) {
+  start_with_learners(3);
+  take_snapshots();
+  commit_change(*operator_->plan_voters({3, 4, 5}));
+  commit_credits(1, "account", 2);
+  world_.run_for(1s);
+  const RuleId isolation =
+      get_network().isolate_hosts(get_replica_mask(3, 4, 5) | get_proxy_mask(1));
+  resume_from_snapshots();
+  get_network().remove_rule(isolation);
+  get_replica(3).crash();
+  get_replica(4).crash();
+  world_.run_for(2s);
+  cluster_->start_all();
+  world_.run_for(1s);
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "account"}).balance, 5);
+}
+
+TEST_P(LineageScenario, RenewalOfAReplacedLogStopsBesideTheServingSuccessor) {
+  start_with_learners(3);
+  take_snapshots();
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+  get_network().isolate_hosts(get_replica_mask(0, 1, 2) | get_proxy_mask(0));
+  ASSERT_TRUE(operator_->force_voters({3, 4, 5}));
+  world_.run_for(2s);
+  commit_credits(1, "account", 10);
+  resume_from_snapshots();
+  cluster_->mark_log_unrelated(get_replica(0).get_status().lineage.id);
+  world_.run_for(1s);
+  get_network().remove_all_rules();
+  world_.run_for(5s);
+  for (const HostIndex host : {0, 1, 2}) expect_stopped_replica(host, "accept-loss has replaced");
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 13);
+}
+
+TEST_P(LineageScenario, LostSuccessorThatReturnsStopsBesideTheServingRenewal) {
+  start_with_learners(3);
+  take_snapshots();
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+  ASSERT_TRUE(operator_->force_voters({3, 4, 5}));
+  wait_for_new_log();
+  for (const HostIndex host : {3, 4, 5}) get_replica(host).crash();
+  resume_from_snapshots();
+  commit_credits(0, "account", 10);
+  cluster_->start_all();
+  expect_undisturbed_voters(13);
+  for (const HostIndex host : {3, 4, 5}) expect_stopped_replica(host, "resumed from copies");
+}
+
 TEST_P(LineageScenario, LearnerFollowsARenewalAndAChangeThatItHasMissed) {
   start_with_learners(1);
   take_snapshots();
@@ -161,6 +210,21 @@ TEST_P(LineageScenario, EmptyDiskLeavesAnAbandonedGenerationForTheServingOne) {
   cluster_->set_membership(snapshot_membership_);
   EXPECT_EQ(get_replica(3).get_membership().get_generation(), abandoned.get_generation());
   wait_for_convergence();
+}
+
+TEST_P(LineageScenario, EmptyLearnerDropsTheEpochOfAnotherLog) {
+  start_with_learners(1);
+  const Membership own = cluster_->get_membership();
+  Membership foreign = own;
+  foreign.epoch = 1;
+  cluster_->set_membership(foreign);
+  // No discovery corrects it while it is empty.
+  get_replica(3).wipe_disk();
+  get_replica(2).pause_for(2s);
+  get_replica(3).start();
+  cluster_->set_membership(own);
+  wait_for_convergence();
+  EXPECT_EQ(get_replica(3).get_membership().epoch, 0);
 }
 
 TEST_P(LineageScenario, DiskOfAnUnrelatedLogWithALaterEpochStops) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/membership/membership_relation.h"
+#include "protocol/membership/proxy_membership_selector.h"
 #include "unit/protocol/memory_wal.h"
 
 namespace cidrel {
@@ -119,6 +120,25 @@ TEST_F(ReplicaMembershipSelectorTest, LeavesAServingLogOnlyForAnEstablishedSucce
   EXPECT_EQ(evaluate_discovery({unrelated}), std::nullopt);
 }
 
+TEST_F(ReplicaMembershipSelectorTest, EmptyDiskWithTheMembershipOfACloneProvesNoTakeover) {
+  const Membership membership = make_takeover_report(true).membership;
+  EXPECT_EQ(evaluate_discovery({{membership, {.name = "e"}}}), std::nullopt);
+  // Release 0.4.0 reports neither a name nor a log.
+  EXPECT_EQ(evaluate_discovery({{membership}}), Action::kJoinSuccessor);
+}
+
+TEST_F(ReplicaMembershipSelectorTest, WaitsForASuccessorWhoseMembershipLacksItsEpoch) {
+  MembershipReport report = make_takeover_report(true);
+  report.membership.epoch = 0;
+  EXPECT_EQ(evaluate_discovery({report}), std::nullopt);
+}
+
+TEST_F(ReplicaMembershipSelectorTest, SealedGenerationPrecedesAnUnfinishedTakeoverOfItsNumber) {
+  const std::vector<MembershipReport> reports{
+      make_takeover_report(false), {make_membership(2, {kOriginalId}), {.lineage = lineage_}}};
+  EXPECT_EQ(choose_current_report(reports), &reports.back());
+}
+
 TEST_F(ReplicaMembershipSelectorTest, NodeWithoutALogPrefersTheServingOneUnlessItIsReplaced) {
   std::vector<MembershipReport> reports{make_own_report(),
                                         {make_membership(5, {kOtherId}), {.lineage = {kOtherId}}}};
@@ -128,6 +148,21 @@ TEST_F(ReplicaMembershipSelectorTest, NodeWithoutALogPrefersTheServingOneUnlessI
   reports.back() = make_takeover_report(true);
   reports.back().log.is_serving = false;
   EXPECT_EQ(choose_current_report(reports), &reports.back());
+}
+
+TEST(ProxyMembershipSelectorTest, EpochOfAnotherLogDoesNotHideALaterGeneration) {
+  Membership membership = make_membership(1, {kOriginalId});
+  ProxyMembershipSelector selector(
+      membership, [] { return ProxyMembershipSelector::ProxyLog{kOriginalId}; },
+      [&](const Membership& next) { membership = next; }, [](LogId) {});
+  Membership foreign = membership;
+  foreign.epoch = 1;
+  selector.handle_discovery({{foreign, {.name = "d"}}});
+  EXPECT_EQ(membership.epoch, 0);
+  membership = foreign;
+  selector.handle_discovery(
+      {{make_membership(2, {kOriginalId}), {.name = "a", .lineage = {kOriginalId}}}});
+  EXPECT_EQ(membership.get_generation(), 2);
 }
 
 }  // namespace
