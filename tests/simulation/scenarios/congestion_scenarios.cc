@@ -200,6 +200,8 @@ TEST_P(CongestionScenario, FollowerThatIsFarBehindIsSentNoBatchesUntilItCatchesU
 
   world_.run_for(50ms);
   submit_count_ = skipping_submit_count_ = 0;
+  // A task that began during the slow reads stays slow, and may block the leader's execution.
+  wait_until("a batch", [&] { return submit_count_ + skipping_submit_count_ > 0; }, 1s);
   world_.run_for(100ms);
   EXPECT_GT(submit_count_, 0u);
   EXPECT_EQ(skipping_submit_count_, 0u);
