@@ -20,6 +20,9 @@ a fixed load; zone relays in the million outstanding commands; a holder of a los
 `complete-before-catching-up`; the unpaced burst to a stalled leader, whose backlog no longer reaches the test's threshold; the default format in
 `test_restore_precedence.py`; and the bound on a login's delay.
 
+`FollowerThatIsFarBehindIsSentNoBatchesUntilItCatchesUp` now waits for the first batch before it counts. The simulated disk charges a task for all its reads
+at its start, so the injected slowness could outlast the counted 100 ms. Both assertions are unchanged, and a model that did not write the change checked it.
+
 ## Wrong guesses
 
 - That gaps of 35 ms beside an isolated relay came from retrying it. They were disk reads for old request IDs.
