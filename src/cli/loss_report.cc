@@ -140,18 +140,23 @@ Status check_omitted_members(const MemberSurvey& survey, const Config& config,
     }
     const ReplicaStatus& status = *member.status;
     fmt::print("{} would not vote, and has executed position {}\n", name, status.commit_position);
-    constexpr std::string_view kAdvice = "name it in --voters, or stop it to give its writes up";
+    // --voters needs three members.
+    const std::string_view advice =
+        survey.get_members().size() >= 3
+            ? "name it in --voters, or stop it to give its writes up"
+            : "found a new cluster with `cidrel restore --from` its data directory, or stop it to "
+              "give its writes up";
     if (get_committed_progress(status) > kept_progress) {
       outcome = make_error(
           "nothing was changed: {} has committed index {}, but the voters only index {}; {}", name,
-          status.commit_point, kept_progress.second, kAdvice);
+          status.commit_point, kept_progress.second, advice);
     } else if (outcome && status.last_normal_view >= kept_view &&
                status.last_index > kept_last_index) {
       // The stored commit point trails the replies.
       outcome = make_error(
           "nothing was changed: {} holds the log through index {}, which may have been "
           "acknowledged, but the voters only through index {}; {}",
-          name, status.last_index, kept_last_index, kAdvice);
+          name, status.last_index, kept_last_index, advice);
     }
   }
   return outcome;

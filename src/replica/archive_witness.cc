@@ -1,5 +1,6 @@
 #include "replica/archive_witness.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/background_task.h"
@@ -24,12 +25,10 @@ bool have_equal_first_entries(const HistoryPage& left, const HistoryPage& right)
 }  // namespace
 
 ArchiveWitness::ArchiveWitness(std::shared_ptr<ObjectStore> store, const std::string& cluster_id,
-                               History& history, TaskRunnerFactory& runner_factory,
-                               bool may_be_rolled_back)
+                               History& history, TaskRunnerFactory& runner_factory)
     : archive_(std::make_unique<HistoryArchive>(std::move(store), cluster_id)),
       cluster_id_(cluster_id),
       history_(history),
-      may_be_rolled_back_(may_be_rolled_back),
       runner_(runner_factory.create_runner("archive-witness", TaskPriority::kLookup)) {}
 
 ArchiveWitness::~ArchiveWitness() = default;
@@ -39,7 +38,7 @@ const ArchiveEvidence& ArchiveWitness::poll(MonotonicTime now, LogId log_id,
   if (now >= wait_deadline_) evidence_.is_awaited = false;
   if (is_busy_ || log_id == LogId{}) return evidence_;
   if (log_id != evidence_.log_id) {
-    evidence_ = {.log_id = log_id, .is_awaited = std::exchange(may_be_rolled_back_, false)};
+    evidence_ = {.log_id = log_id, .is_awaited = evidence_.log_id == LogId{}};
     entry_.reset();
     wait_deadline_ = now + kFirstAnswerTimeout;
     next_attempt_time_ = now;
@@ -93,20 +92,23 @@ Result<ArchiveWitness::ArchivedEntry> ArchiveWitness::read_last_entry(LogId log_
   TaskRunner* runner = runner_.get();
   CIDREL_RETURN_IF_ERROR(store.check_prefix(cluster_id_));
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_->find_forks(log_id.value, runner));
-  CIDREL_ASSIGN_OR_RETURN(const Position position,
-                          archive_->find_last_position_before(forks, kMaxPosition + 1, runner));
-  if (position == Position()) return ArchivedEntry{};
-  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_->list_objects(forks, position, runner));
-  // An inherited object was not committed under `log_id`.
-  if (objects.empty() || objects.front().log_id != log_id.value) return ArchivedEntry{};
-  CIDREL_ASSIGN_OR_RETURN(ObjectPart part, store.get_object(objects.front().key, {}, runner));
-  // A damaged or misplaced object proves nothing.
-  const Result<SegmentReader> reader =
-      archive_->open_object(std::make_shared<MemoryFile>(std::move(part.content)), objects.front());
-  if (!reader) return ArchivedEntry{};
-  Result<HistoryPage> page = reader->read({.from = position, .max_count = 1});
-  if (!page) return ArchivedEntry{};
-  return ArchivedEntry{position, *std::move(page), reader->find_request_hash(position)};
+  for (Position end = kMaxPosition + 1;;) {
+    CIDREL_ASSIGN_OR_RETURN(const Position position,
+                            archive_->find_last_position_before(forks, end, runner));
+    if (position == Position()) return ArchivedEntry{};
+    CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_->list_objects(forks, position, runner));
+    // An inherited object was not committed under `log_id`.
+    if (objects.empty() || objects.front().log_id != log_id.value) return ArchivedEntry{};
+    const ArchiveObject& object = objects.front();
+    CIDREL_ASSIGN_OR_RETURN(ObjectPart part, store.get_object(object.key, {}, runner));
+    const Result<SegmentReader> reader =
+        archive_->open_object(std::make_shared<MemoryFile>(std::move(part.content)), object);
+    Result<HistoryPage> page =
+        reader ? reader->read({.from = position, .max_count = 1}) : reader.get_error();
+    if (page) return ArchivedEntry{position, *std::move(page), reader->find_request_hash(position)};
+    // A damaged or misplaced object proves nothing, but its predecessor may.
+    end = std::min(object.range.first, end - 1);
+  }
 }
 
 ArchiveWitness::Comparison ArchiveWitness::compare_entry(const ArchivedEntry& entry) const {

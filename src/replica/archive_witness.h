@@ -12,13 +12,13 @@ namespace cidrel {
 
 class HistoryArchive;
 
-// Reads the last archived entry of the replica's log once, in the background, and compares it with
-// the history as soon as that reaches its position. It retries while the archive is unreachable.
+// Reads the last intact archived entry of the replica's log once, in the background, and compares
+// it with the history as soon as that reaches its position. It retries while the archive is
+// unreachable.
 class ArchiveWitness {
  public:
-  // With `may_be_rolled_back`, the first attempt is awaited briefly.
   ArchiveWitness(std::shared_ptr<ObjectStore> store, const std::string& cluster_id,
-                 History& history, TaskRunnerFactory& runner_factory, bool may_be_rolled_back);
+                 History& history, TaskRunnerFactory& runner_factory);
   ~ArchiveWitness();
 
   // `log_id` is 0 while it can still change. Call it in every iteration.
@@ -42,7 +42,6 @@ class ArchiveWitness {
   const std::unique_ptr<HistoryArchive> archive_;
   const std::string cluster_id_;
   History& history_;
-  bool may_be_rolled_back_;
   ArchiveEvidence evidence_;
   std::optional<ArchivedEntry> entry_;
   MonotonicTime wait_deadline_;

@@ -150,10 +150,10 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
     CIDREL_ASSIGN_OR_RETURN(archive_store,
                             create_object_store(storage.file_system, options.history.archive, ""));
   }
-  if (archive_store) {
+  // While the mark excludes a rollback, later archived entries can only be those of a clone.
+  if (archive_store && node->origin_.was_mark_missing()) {
     node->archive_witness_.emplace(std::move(archive_store), storage.cluster_id,
-                                   node->get_history(), environment.wal_runner_factory,
-                                   node->origin_.was_mark_missing());
+                                   node->get_history(), environment.wal_runner_factory);
   }
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
                           ReadCheckpointFileRequest::kMethod);

@@ -111,3 +111,44 @@ def test_archive_stops_rolled_back_voters(start_cluster, tmp_path, is_archive_la
                                                check=False).returncode == 0)
     wait_until(lambda: try_append(cluster, "resumed"))
     assert cluster.get_node_status("replica-0")["log_id"] != log_id
+
+
+def archive_after_snapshot(start_cluster, archive):
+    """Returns a cluster with several archived objects after the snapshots, through position 6."""
+    cluster = start_cluster(*SHAPE, f"--set=log.archive_dir={archive}")
+    commit_after_snapshot(cluster)
+    wait_until(lambda: any(archive.rglob(f"{4:020}-*.segment")))
+    for request_id in "fourth", "fifth":
+        assert try_append(cluster, request_id)
+    wait_until(lambda: any(archive.rglob(f"{6:020}-*.segment")))
+    return cluster
+
+
+def test_damaged_newest_object_does_not_hide_a_rollback(start_cluster, tmp_path):
+    cluster = archive_after_snapshot(start_cluster, tmp_path)
+    for name in VOTERS:
+        cluster.signal_node(name, signal.SIGSTOP)
+    for path in tmp_path.rglob(f"{6:020}-*.segment"):
+        path.write_bytes(path.read_bytes()[:-1])
+    roll_back_voters(cluster)
+    assert_service_stops(cluster, "the archive has a write at position")
+
+
+def test_only_a_reboot_makes_a_replica_consult_the_archive(start_cluster, tmp_path):
+    """Without one, the later entries can only be those of a clone that shares the archive."""
+    cluster = start_cluster(*SHAPE, f"--set=log.archive_dir={tmp_path / 'archive'}")
+    commit_after_snapshot(cluster)
+    wait_until(lambda: any(tmp_path.rglob(f"{4:020}-*.segment")))
+    for name in VOTERS:
+        cluster.signal_node(name, signal.SIGSTOP)
+    wait_until(lambda: all(read_process_state(cluster.get_pid(name)) == "T" for name in VOTERS))
+    (tmp_path / "archive").rename(tmp_path / "clone")
+    roll_back_voters(cluster)
+    cluster.wait_until_ready()
+    cluster.stop()
+    shutil.rmtree(tmp_path / "archive", ignore_errors=True)
+    (tmp_path / "clone").rename(tmp_path / "archive")
+    cluster.start()
+    for number in range(5):
+        wait_until(lambda: try_append(cluster, number))
+    assert not any("the archive has a write" in cluster.read_log(name) for name in VOTERS)

@@ -149,7 +149,9 @@ void ProxyTable::drop_delivered_results(uint64_t incarnation,
 
 void ProxyTable::queue_batch_result(uint64_t incarnation, const BatchResult& result) {
   Session* session = find_and_queue(incarnation);
-  if (session == nullptr || are_results_withheld_) return;
+  if (session == nullptr) return;
+  // The proxy resends only a batch that is no longer buffered, and must recover a withheld result.
+  if (are_results_withheld_) return forget_buffered_batch({incarnation, result.sequence});
   const size_t size = result.results.size() + sizeof(BatchResult);
   if (size > kMaxSharedResultBytes) {
     send_result_alone(*session, result);

@@ -138,6 +138,17 @@ TEST_F(DivergenceTest, FollowerReportsNoCommitPointThatOnlyAPageHasRaised) {
   EXPECT_EQ(fetch_commit_point(), LogIndex{1});
 }
 
+TEST_F(DivergenceTest, BatchWithAWithheldResultIsNoLongerBuffered) {
+  constexpr BatchId kId{1, 1};
+  ProxyTable proxies(context_);
+  proxies.record_message({.incarnation = kId.proxy_incarnation}, kFirstProxyPeer);
+  proxies.record_buffered_batch(kId);
+  ASSERT_TRUE(proxies.is_buffered(kId));
+  proxies.set_results_withheld(true);
+  proxies.queue_grouped_result(kId, {1}, "results");
+  EXPECT_FALSE(proxies.is_buffered(kId));
+}
+
 TEST_F(DivergenceTest, WithheldResultsReachNoResponder) {
   ProxyTable proxies(context_);
   BatchGrouper grouper(context_, proxies);
