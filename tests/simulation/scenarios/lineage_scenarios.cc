@@ -1,5 +1,7 @@
 // Changes of the members that meet a renewal, an accepted loss, another log or an absent voter.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/membership/membership_change.h"
 #include "simulation/scenarios/membership_scenario.h"
 
@@ -442,6 +444,24 @@ TEST_P(LineageScenario, UnfinishedTakeoverDeposesNobody) {
   cluster_->start_all();
   wait_for_convergence();
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 5);
+}
+
+TEST_P(LineageScenario, KnownIssueReplicaThatAloneAcceptedATakeoverStops) {
+  verifies_history_ = false;
+  start_with_learners(3);
+  const Membership current = cluster_->get_membership();
+  const Membership forced =
+      *plan_forced_voters(current, {"r3", "r4", "r5"}, current.get_generation() + 1, 1);
+  const LossPlan plan{
+      .view = Quorums(3).get_next_view_of(0, make_first_view(1, forced.get_generation())),
+      .lineage = {.id = make_log_id(1), .replaced_ids = {get_replica(0).get_status().lineage.id}}};
+  cluster_->mark_log_unrelated(plan.lineage.id);
+  ASSERT_TRUE(get_replica(3).force_membership(forced, plan));
+  world_.run_for(12s);
+  expect_undisturbed_voters(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_replica(3).get_status().state, ReplicaState::kLearning),
+                          "kLearning");
+  expect_stopped_replica(3, "accept-loss");
 }
 
 TEST_P(LineageScenario, ReplicaThatRefusesATakeoverChangesNothing) {
