@@ -55,8 +55,13 @@ Result<LogIdentity> choose_archived_log(const HistoryArchive& archive,
 
 // Fails unless a record explains the absence of each position before the oldest object.
 Status check_oldest_objects(const HistoryArchive& archive, const ArchiveForks& forks,
-                            Position last_position) {
-  const Position dropped_position = find_recorded_dropped_position(forks, last_position);
+                            Position last_position, bool has_expiry) {
+  Position dropped_position = find_recorded_dropped_position(forks, last_position);
+  if (has_expiry) {
+    CIDREL_ASSIGN_OR_RETURN(const Position recent,
+                            archive.find_first_recent_position(forks, nullptr));
+    dropped_position = std::max(dropped_position, recent - 1);
+  }
   for (int retry_count = 0;; ++retry_count) {
     CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive.find_first_position(forks, nullptr));
     Status status =
@@ -152,8 +157,8 @@ Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOpti
   if (last_position == Position()) return make_empty_archive_error(*archive);
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive->find_forks(log.id, nullptr));
   Status oldest_object_status;
-  if (!options.has_expiry && options.abandoned_location != archive->get_location())
-    oldest_object_status = check_oldest_objects(*archive, forks, last_position);
+  if (options.abandoned_location != archive->get_location())
+    oldest_object_status = check_oldest_objects(*archive, forks, last_position, options.has_expiry);
   const auto reader = std::make_shared<ArchiveReader>(
       *archive, [log] { return std::optional(log); }, /*runner_factory=*/nullptr,
       /*catalog=*/nullptr, /*audit=*/nullptr,

@@ -41,6 +41,7 @@ class CheckpointExchange {
   const Status& get_fatal_status() const { return transfer_.get_fatal_status(); }
   const Scrubber& get_scrubber() const { return scrubber_; }
   bool has_peers() const { return !peers_.is_empty(); }
+  bool is_learner() const { return peers_.get_own_index() == kLearnerIndex; }
 
   // See Application::request_state_transfer().
   void request_transfer(LogIndex minimum_index, std::vector<ReplicaIndex> sources,

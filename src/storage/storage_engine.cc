@@ -541,6 +541,8 @@ CheckpointPoint StorageEngine::adopt_transferred_checkpoint() {
   roll_back(executor_.get_committed().point.index);
   auto old_table = executor_.reset(std::make_unique<StateTable>(), manifest->summary);
   install_state(*manifest, std::make_unique<StateTable>());
+  // For compare_member_state(). A record that differs belongs to the replaced state.
+  std::ignore = state_hash_log_->check_and_record(manifest->summary);
   history_->append_branches(manifest->branches);
   for (const InheritedRange& range : select_inherited_ranges(
            manifest->inherited_ranges, {history_->get_last_position() + 1, kMaxPosition})) {
@@ -642,7 +644,9 @@ Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
   supply_spare_chunk();
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime history_time, history_->poll(now));
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime checkpoint_time, checkpointer_.poll(now));
-  const MonotonicTime hash_log_time = state_hash_log_->poll(now, get_checkpoint().point.index);
+  // A voter that copies a learner's checkpoint compares those records with its own.
+  const MonotonicTime hash_log_time =
+      state_hash_log_->poll(now, get_checkpoint().point.index, exchange_.is_learner());
   if (is_execution_blocked_ && !find_block_cause()) {
     is_execution_blocked_ = false;
     return now;

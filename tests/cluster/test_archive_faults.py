@@ -41,7 +41,7 @@ def wait_for_trim(cluster, position):
 
 
 def parse_range(key):
-    if key.endswith(".fork"):
+    if key.endswith((".fork", ".time")):
         return range(0, 1)
     last, first = re.search(r"(\d+)-(\d+)\.segment", key).groups()
     return range(int(first), int(last) + 1)
@@ -233,9 +233,10 @@ def test_recent_and_empty_objects_are_losses_despite_expiry(start_archiving_clus
     wait_for_trim(cluster, 1000)
     empty_keys = find_keys(store, 300)
     store.intercept_request = lambda _, key: key in empty_keys and make_error(416, "InvalidRange")
-    for key in find_keys(store, 600):
+    for key in find_keys(store, 1) + find_keys(store, 600):
         del store.objects[key]
-    for position, message in (300, "InvalidRange"), (600, "is missing from the archive"):
+    for position, message in ((1, "is missing from the archive"), (300, "InvalidRange"),
+                              (600, "is missing from the archive")):
         with pytest.raises(redis.ResponseError, match=f"^no replica can read.*{message}"):
             cluster.connect_client().execute_command("LOG.READ", position, 1)
 

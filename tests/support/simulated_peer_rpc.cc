@@ -1,5 +1,7 @@
 #include "support/simulated_peer_rpc.h"
 
+#include "base/peer_order.h"
+
 namespace cidrel::simulation {
 
 Result<Bytes> SimulatedRpcServers::Server::dispatch(std::string_view method,
@@ -14,6 +16,7 @@ Result<Bytes> SimulatedRpcServers::Server::dispatch(std::string_view method,
 Result<Bytes> SimulatedRpcClient::call(ReplicaIndex replica, std::string_view method,
                                        ByteView request) {
   CIDREL_ASSERT(request.size() <= kMaxRpcBytes, "request of {} bytes", request.size());
+  if (replica >= kFirstSlotIndex) replica -= kFirstSlotIndex;
   Random& random = scheduler_.get_random();
   if (is_reachable_ && !is_reachable_(replica)) {
     scheduler_.add_blocking_time(random.draw_log_uniform(1ms, 500ms));

@@ -40,6 +40,11 @@ Status ArchiveChecker::upload_range(const ArchiveForks& forks, PositionRange ran
                                     uint64_t max_raw_bytes, TaskRunner& runner) {
   const ReceiptSubject subject{get_archive_id(get_log_id(forks)), ReceiptKind::kUpload, range};
   const auto claim = receipts_.claim_subject(subject);
+  if (options_.archive.has_expiry) {
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage page,
+                            read_next_entries(local_source_, {range.first, range.first}));
+    CIDREL_RETURN_IF_ERROR(archive_.add_time_mark(get_log_id(forks), range.first, page, &runner));
+  }
   return archive_.upload_range(
       forks, local_source_, range, options_.block_bytes, max_raw_bytes, &runner,
       [&](PositionRange object_range, const ObjectComparison& comparison) {
@@ -122,9 +127,9 @@ Result<Position> ArchiveChecker::verify_or_replace_object(const ArchiveForks& fo
   if (const auto segment = catalog_.find_at_or_after(range.first);
       options_.archive.has_expiry && segment && segment->is_unlinked &&
       range.first <= catalog_.get_summary().archived_position) {
-    CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, &runner));
-    if (range.first < oldest.value_or(kMaxPosition))
-      return std::min(gap.last, catalog_.get_summary().archived_position);
+    CIDREL_ASSIGN_OR_RETURN(const Position end, archive_.find_expiry_end(forks, &runner));
+    if (range.first < end)
+      return std::min({gap.last, end - 1, catalog_.get_summary().archived_position});
   }
   // The archive may have been replaced since the trim began, or be replaced during the upload.
   const CatalogSummary summary = catalog_.get_summary();

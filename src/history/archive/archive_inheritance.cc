@@ -37,12 +37,18 @@ Result<Position> find_dropped_position(const HistoryArchive& archive, const Arch
                                        TaskRunner* runner) {
   CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive.find_first_position(forks, runner));
   const Position absent_position = oldest.value_or(kMaxPosition) - 1;
-  const bool is_dropped =
-      has_expiry || archive
-                        .check_gap(forks, {{1}, absent_position},
-                                   find_recorded_dropped_position(forks, absent_position + 1))
-                        .is_ok();
-  return is_dropped ? absent_position : std::min(absent_position, summary.dropped_position);
+  Position expired_position;
+  if (has_expiry) {
+    CIDREL_ASSIGN_OR_RETURN(const Position end, archive.find_expiry_end(forks, runner));
+    expired_position = end - 1;
+  }
+  const bool is_dropped = archive
+                              .check_gap(forks, {expired_position + 1, absent_position},
+                                         find_recorded_dropped_position(forks, absent_position + 1))
+                              .is_ok();
+  return is_dropped
+             ? absent_position
+             : std::min(absent_position, std::max(expired_position, summary.dropped_position));
 }
 
 Status ArchiveInheritance::identify_archived_log(const LogIdentity& log, TaskRunner* runner) {

@@ -235,14 +235,22 @@ Result<HistoryPage> ArchiveReader::explain_gap(const ArchiveForks& forks, Positi
     dropped_position = validate_dropped_position(forks, summary.dropped_position);
   }
   HistoryPage page{.is_trimmed = true, .oldest_position = gap.last + 1};
-  if (policy_.has_expiry) {
-    CIDREL_ASSIGN_OR_RETURN(const bool is_expired, may_be_expired_gap(forks, gap.first, runner));
-    if (is_expired) return page;
-  }
   CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, runner));
-  if (oldest && *oldest <= gap.first) {
+  const bool is_initial = !oldest || gap.first < *oldest;
+  if (is_initial && policy_.skips_initial_gap) return page;
+  if (policy_.has_expiry) {
+    CIDREL_ASSIGN_OR_RETURN(const Position recent,
+                            archive_.find_first_recent_position(forks, runner));
+    CIDREL_ASSIGN_OR_RETURN(const bool is_expired, may_be_expired_gap(forks, gap.first, runner));
+    if (is_expired && gap.first < recent) {
+      page.oldest_position = std::min(page.oldest_position, recent);
+      return page;
+    }
+    if (is_initial) dropped_position = std::max(dropped_position, recent - 1);
+  }
+  if (!is_initial) {
     CIDREL_RETURN_IF_ERROR(archive_.check_gap(forks, gap, /*dropped_position=*/{}));
-  } else if (!policy_.skips_initial_gap && !archive_.check_gap(forks, gap, dropped_position)) {
+  } else if (!archive_.check_gap(forks, gap, dropped_position)) {
     // The error names the whole gap, so that one declaration suffices.
     return archive_.check_gap(forks, {{1}, gap.last}, dropped_position).get_error();
   }

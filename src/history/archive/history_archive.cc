@@ -19,6 +19,7 @@ constexpr size_t kListCount = 100;
 constexpr size_t kMaxForkCount = 100'000;
 // One day, less an hour for the errors of the proxies' and this host's clocks.
 constexpr Duration kMinExpiryAge = 23h;
+constexpr Duration kTimeMarkInterval = 1h;
 
 std::string format_key(std::string_view directory, PositionRange range) {
   return fmt::format("{}/{:011}/{}", directory, range.last.value / kPositionsPerDirectory,
@@ -309,6 +310,59 @@ Result<std::optional<Position>> HistoryArchive::find_first_position(const Archiv
                                                                     TaskRunner* runner) const {
   CIDREL_ASSIGN_OR_RETURN(const auto objects, list_objects(forks, Position{1}, runner));
   return get_first_position(objects);
+}
+
+std::string HistoryArchive::format_time_mark_key(const TimeMark& mark) const {
+  return fmt::format("{}/times/{:012}-{:016x}-{:020}.time", cluster_id_, mark.time_s, mark.log_id,
+                     mark.position.value);
+}
+
+Status HistoryArchive::add_time_mark(uint64_t log_id, Position position, const HistoryPage& page,
+                                     TaskRunner* runner) {
+  HistoryEntry entry;
+  if (may_have_expired(page) || !ByteReader(page.entries).read(entry)) return {};
+  // A proxy's clock that is far ahead must not exclude the expiry of all later entries.
+  const TimeMark mark{std::min<int64_t>(entry.wall_time_us / 1'000'000, read_wall_time() / 1s),
+                      log_id, position};
+  std::unique_lock lock(time_mark_mutex_);
+  if (last_time_mark_.log_id == log_id && last_time_mark_.position <= position &&
+      mark.time_s < last_time_mark_.time_s + kTimeMarkInterval / 1s) {
+    return {};
+  }
+  lock.unlock();
+  CIDREL_RETURN_IF_ERROR(store_->put_object(format_time_mark_key(mark), "\n", runner));
+  lock.lock();
+  last_time_mark_ = mark;
+  return {};
+}
+
+Result<Position> HistoryArchive::find_first_recent_position(const ArchiveForks& forks,
+                                                            TaskRunner* runner) const {
+  const std::string start_key =
+      format_time_mark_key({.time_s = (read_wall_time() - kMinExpiryAge) / 1s + 1});
+  CIDREL_ASSIGN_OR_RETURN(const auto keys, store_->list_keys(join_path(cluster_id_, "times"),
+                                                             start_key, kListCount, runner));
+  const std::vector<DirectoryRange> branches = list_directory_ranges(forks);
+  Position first = kMaxPosition;
+  for (const std::string& key : keys) {
+    TimeMark mark;
+    char separator = 0;
+    std::istringstream(key.substr(key.rfind('/') + 1)) >> mark.time_s >> separator >> std::hex >>
+        mark.log_id >> separator >> std::dec >> mark.position.value;
+    const auto contains_mark = [&](const DirectoryRange& branch) {
+      return branch.log_id == mark.log_id && branch.range.contains(mark.position);
+    };
+    if (format_time_mark_key(mark) == key && std::ranges::any_of(branches, contains_mark))
+      first = std::min(first, mark.position);
+  }
+  return first;
+}
+
+Result<Position> HistoryArchive::find_expiry_end(const ArchiveForks& forks,
+                                                 TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(const auto oldest, find_first_position(forks, runner));
+  CIDREL_ASSIGN_OR_RETURN(const Position recent, find_first_recent_position(forks, runner));
+  return std::min(oldest.value_or(kMaxPosition), recent);
 }
 
 Result<Position> HistoryArchive::find_last_position(const LogIdentity& log) const {

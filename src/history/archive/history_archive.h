@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -94,6 +95,14 @@ class HistoryArchive {
   // Returns the first position of the oldest object, or nothing without one.
   Result<std::optional<Position>> find_first_position(const ArchiveForks& forks,
                                                       TaskRunner* runner) const;
+  // Stores a *time mark* for the first entry of `page`, which is at `position` of the log, unless
+  // it may have expired or this object has stored an earlier position's within that hour.
+  Status add_time_mark(uint64_t log_id, Position position, const HistoryPage& page,
+                       TaskRunner* runner);
+  // Returns the first position from which a time mark excludes an expiry, or kMaxPosition.
+  Result<Position> find_first_recent_position(const ArchiveForks& forks, TaskRunner* runner) const;
+  // Returns the first position that has an object or is recent. The earlier ones may have expired.
+  Result<Position> find_expiry_end(const ArchiveForks& forks, TaskRunner* runner) const;
   // Returns 0 if the archive is empty.
   Result<Position> find_last_position(const LogIdentity& log) const;
   // Returns the last position before `end` that is in a listed object, or 0.
@@ -124,6 +133,13 @@ class HistoryArchive {
   Result<Hash128> read_trailer_hash(const std::string& key, TaskRunner* runner) const;
 
  private:
+  struct TimeMark {
+    int64_t time_s = 0;
+    uint64_t log_id = 0;
+    Position position;
+  };
+
+  std::string format_time_mark_key(const TimeMark& mark) const;
   std::string get_log_directory(uint64_t log_id) const;
   Result<Bytes> download_object(const std::string& key, TaskRunner* runner) const;
   Result<ObjectComparison> compare_content(const ArchiveObject& object, Bytes content,
@@ -133,6 +149,8 @@ class HistoryArchive {
   const std::shared_ptr<ObjectStore> store_;
   const std::string cluster_id_;
   const EntryHasher hasher_;
+  std::mutex time_mark_mutex_;
+  TimeMark last_time_mark_;
   std::atomic<uint64_t> uploaded_bytes_ = 0;
   mutable std::atomic<uint64_t> compared_bytes_ = 0;
 };

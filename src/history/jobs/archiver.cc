@@ -136,13 +136,13 @@ Status Archiver::scrub_archive(TaskRunner& runner) {
 // An undeclared gap is a loss, which a consumer must not skip, so it does not move the result.
 Result<Position> Archiver::find_first_readable_position(TaskRunner& runner) const {
   const CatalogSummary summary = catalog_.get_summary();
-  const PositionRange trimmed{summary.dropped_position + 1, summary.first_position - 1};
+  PositionRange trimmed{summary.dropped_position + 1, summary.first_position - 1};
   if (!summary.archived_log_id || trimmed.get_count() == 0) return trimmed.first;
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks,
                           archive_.find_forks(*summary.archived_log_id, &runner));
   if (options_.archive.has_expiry) {
-    CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, &runner));
-    return std::min(oldest.value_or(kMaxPosition), summary.first_position);
+    CIDREL_ASSIGN_OR_RETURN(const Position end, archive_.find_expiry_end(forks, &runner));
+    trimmed.first = std::max(trimmed.first, end);
   }
   const std::vector<PositionRange> undeclared = subtract_absent_ranges(forks, trimmed);
   return undeclared.empty() ? summary.first_position : undeclared.front().first;

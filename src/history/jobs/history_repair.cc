@@ -424,13 +424,49 @@ std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange rang
   return *std::move(blocks);
 }
 
-std::optional<HistoryPage> HistoryRepair::read_from_other_members(
-    const HistoryReadRequest& request) {
+bool HistoryRepair::is_member_history_proven(ReplicaIndex member, Position position) {
+  std::optional<HashPoint> anchor = catalog_.find_anchor(position);
+  if (const auto segment = catalog_.find_at_or_after(position);
+      segment && segment->last_hash && (!anchor || segment->range.last < anchor->position)) {
+    anchor = HashPoint{segment->range.last, *segment->last_hash};
+  }
+  // A state transfer stages the entries, and its checkpoint's hash checks them afterwards.
+  if (!anchor) return true;
+  const auto create_request = [](Position from) {
+    return HistoryReadRequest{
+        .from = from, .max_count = 1, .is_archive_allowed = false, .needs_hashes = true};
+  };
+  const auto has_hashes = [](const Result<HistoryPage>& page) {
+    return page && !page->request_hashes.empty();
+  };
+  // The member may lack the entry on either side of the anchor.
+  for (const uint64_t offset : {0U, 1U}) {
+    const auto page =
+        read_history_from_replica(client_, member, create_request(anchor->position + offset));
+    if (has_hashes(page)) return page->request_hashes[1 - offset] == anchor->hash;
+  }
+  const auto end = read_history_from_replica(client_, member, create_request(kMaxPosition));
+  const Result<HistoryPage> own_end = own_source_(create_request(kMaxPosition));
+  if (!end || !own_end) return false;
+  const Position last = std::min(end->last_position, own_end->last_position);
+  if (last < position) return false;
+  const auto page = read_history_from_replica(client_, member, create_request(last));
+  const Result<HistoryPage> own_page = own_source_(create_request(last));
+  return has_hashes(page) && own_page && page->request_hashes == own_page->request_hashes;
+}
+
+std::optional<HistoryPage> HistoryRepair::read_from_other_members(HistoryReadRequest request) {
+  request.needs_hashes = true;
   std::optional<HistoryPage> trimmed;
   for (const ReplicaIndex member : peers_.list_other_members()) {
     if ((silent_mask_ >> member & 1) != 0) continue;
     Result<HistoryPage> page = read_history_from_replica(client_, member, request);
-    if (has_entries(page)) return *std::move(page);
+    // A member has copied, and not executed, the entries that an earlier release left unhashed.
+    if (has_entries(page) &&
+        (page->request_hashes.empty() ||
+         is_member_history_proven(member, request.from + page->entry_count - 1))) {
+      return *std::move(page);
+    }
     // A member's smaller limit must not turn the peers' loss into a trim.
     const uint64_t limit = options_.retention_bytes;
     if (page && page->is_trimmed &&

@@ -93,7 +93,10 @@ class HistoryRepair {
   // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
   Position skip_lost_positions(PositionRange range);
   // Returns a page with entries, else a trimmed one that this replica may follow, else nothing.
-  std::optional<HistoryPage> read_from_other_members(const HistoryReadRequest& request);
+  std::optional<HistoryPage> read_from_other_members(HistoryReadRequest request);
+  // No majority checks the execution of such a member. Returns whether it has this replica's
+  // request hash at or after `position`, which covers the commands and replies through `position`.
+  bool is_member_history_proven(ReplicaIndex member, Position position);
   // Returns the start of `range` that is absent or trimmed on `member`, which may be empty.
   PositionRange fetch_absent_range(ReplicaIndex member, PositionRange range);
   // For a `range` that no source supplies. The result is lost if every peer confirms its start.

@@ -13,6 +13,7 @@ constexpr Duration kWriteInterval = 2ms;
 constexpr Duration kSyncInterval = 1s;
 // While the disk stalls, further records are dropped.
 constexpr size_t kMaxUnwrittenBytes = size_t{4} << 20;
+constexpr uint64_t kKeptRecordBytes = uint64_t{2} << 20;
 
 std::string get_file_path(const std::string& directory, size_t file_index) {
   return join_path(directory, fmt::format("{}{}", kStateHashFilePrefix, file_index));
@@ -49,7 +50,7 @@ StateHashLog::StateHashLog(FileSystem& file_system, const std::string& directory
       directory_(directory),
       key_fingerprint_(key_fingerprint),
       runner_(runner_factory.create_runner("state-hashes", TaskPriority::kBackground)) {
-  LogIndex newest_index = checkpoint_index;
+  LogIndex newest_index;
   for (size_t file_index = 0; file_index < files_.size(); ++file_index) {
     RecordFile& file = files_[file_index];
     file.path = get_file_path(directory, file_index);
@@ -64,11 +65,12 @@ StateHashLog::StateHashLog(FileSystem& file_system, const std::string& directory
       const uint64_t offset =
           std::exchange(end_offset, content->size() - reader.get_remainder().size());
       if (record.is_damaged_at(offset)) file.damaged_offsets.push_back(offset);
-      if (record.index <= checkpoint_index || record.checksum != record.compute_own_checksum())
-        continue;
-      stored_records_.push_back(record);
+      if (record.checksum != record.compute_own_checksum()) continue;
+      if (record.index > checkpoint_index) stored_records_.push_back(record);
       file.last_index = std::max(file.last_index, record.index);
-      if (file.last_index < newest_index) continue;
+      // The end of a file may have records from before it was overwritten.
+      const bool is_outdated = record.index < newest_index && record.index <= checkpoint_index;
+      if (file.last_index < newest_index || is_outdated) continue;
       newest_index = file.last_index;
       file_index_ = file_index;
       file_offset_ = end_offset;
@@ -102,22 +104,40 @@ bool StateHashLog::has_recorded_state(const StateSummary& summary) const {
              hash_state(summary), &HashRecord::state_hash) > 0;
 }
 
-uint64_t StateHashLog::compute_log_checksum(const StateSummary& summary) const {
-  return hash_words(
-      {summary.point.hash.low, summary.point.hash.high, summary.log_bytes, key_fingerprint_});
+StateHashLog::HashRecord StateHashLog::create_record(const StateSummary& summary,
+                                                     uint64_t key_fingerprint) {
+  const LogPoint& point = summary.point;
+  return {point.index,
+          hash_words({point.hash.low, point.hash.high, summary.log_bytes, key_fingerprint}),
+          hash_state(summary)};
+}
+
+std::vector<StateHashLog::HashRecord> StateHashLog::read_records(FileSystem& file_system,
+                                                                 const std::string& directory) {
+  std::vector<HashRecord> records;
+  for (const size_t file_index : {0U, 1U}) {
+    const Result<Bytes> content =
+        read_whole_file(file_system, get_file_path(directory, file_index));
+    if (!content) continue;
+    ByteReader reader(*content);
+    for (HashRecord record; reader.read(record);) {
+      if (record.checksum == record.compute_own_checksum()) records.push_back(record);
+    }
+  }
+  return records;
 }
 
 bool StateHashLog::has_stored_record(const StateSummary& summary) const {
   return std::ranges::count(
              std::ranges::equal_range(stored_records_, summary.point.index, {}, &HashRecord::index),
-             compute_log_checksum(summary), &HashRecord::log_checksum) > 0;
+             create_record(summary, key_fingerprint_).log_checksum, &HashRecord::log_checksum) > 0;
 }
 
 Status StateHashLog::check_and_record(const StateSummary& summary) {
   const LogPoint& point = summary.point;
   // A replay of the history has no keys, and compares the replies themselves.
   if (point.key == OrderKey()) return {};
-  HashRecord record{point.index, compute_log_checksum(summary), hash_state(summary)};
+  HashRecord record = create_record(summary, key_fingerprint_);
   for (const HashRecord& stored :
        std::ranges::equal_range(stored_records_, point.index, {}, &HashRecord::index)) {
     if (stored.log_checksum != record.log_checksum) continue;
@@ -134,7 +154,8 @@ Status StateHashLog::check_and_record(const StateSummary& summary) {
   return {};
 }
 
-MonotonicTime StateHashLog::poll(MonotonicTime now, LogIndex checkpoint_index) {
+MonotonicTime StateHashLog::poll(MonotonicTime now, LogIndex checkpoint_index,
+                                 bool keeps_covered_records) {
   while (!stored_records_.empty() && stored_records_.front().index <= checkpoint_index)
     stored_records_.pop_front();
   if (unwritten_records_.empty() || is_writing_ || !runner_) return kNever;
@@ -142,7 +163,8 @@ MonotonicTime StateHashLog::poll(MonotonicTime now, LogIndex checkpoint_index) {
   next_write_time_ = now + kWriteInterval;
   const bool is_sync_due = now >= next_sync_time_;
   if (is_sync_due) next_sync_time_ = now + kSyncInterval;
-  if (files_[1 - file_index_].last_index <= checkpoint_index) {
+  if (files_[1 - file_index_].last_index <= checkpoint_index &&
+      (!keeps_covered_records || file_offset_ >= kKeptRecordBytes)) {
     file_index_ = 1 - file_index_;
     file_offset_ = 0;
   }

@@ -21,32 +21,6 @@ inline constexpr std::string_view kStateHashFilePrefix = "execution-hashes-";
 // file is overwritten once a checkpoint covers all of its records.
 class StateHashLog {
  public:
-  // Reads the records after `checkpoint_index`, and blocks. Only those that were written with the
-  // same `key_fingerprint` apply.
-  StateHashLog(FileSystem& file_system, const std::string& directory, uint64_t key_fingerprint,
-               LogIndex checkpoint_index, TaskRunnerFactory& runner_factory);
-
-  // Fails if a file in `directory` has damage that no interrupted write explains. Blocks.
-  static Status verify_files(FileSystem& file_system, const std::string& directory);
-
-  // Returns whether a record has the state of `summary` at its index, whatever log led there.
-  bool has_recorded_state(const StateSummary& summary) const;
-  // Returns whether check_and_record() has an earlier process's record to compare with `summary`.
-  bool has_stored_record(const StateSummary& summary) const;
-  // The highest index among the records of earlier processes, or 0.
-  LogIndex get_last_stored_index() const {
-    return stored_records_.empty() ? LogIndex() : stored_records_.back().index;
-  }
-  // Fails if an earlier process had another state after the same log. Otherwise records `summary`.
-  Status check_and_record(const StateSummary& summary);
-  // Starts a due write, and returns the time of the next one.
-  MonotonicTime poll(MonotonicTime now, LogIndex checkpoint_index);
-  // For a discarded state, after which an entry may rightly have another effect.
-  void clear_records();
-  // Makes every record durable, and blocks. Later records are not written.
-  void close_files();
-
- private:
   struct HashRecord {
     LogIndex index;
     uint64_t log_checksum = 0;  // Identifies the log through `index`.
@@ -58,6 +32,39 @@ class StateHashLog {
     // Whether no interrupted write explains its content at `offset` of a file.
     bool is_damaged_at(uint64_t offset) const;
   };
+
+  // Reads the records after `checkpoint_index`, and blocks. Only those that were written with the
+  // same `key_fingerprint` apply.
+  StateHashLog(FileSystem& file_system, const std::string& directory, uint64_t key_fingerprint,
+               LogIndex checkpoint_index, TaskRunnerFactory& runner_factory);
+
+  // Fails if a file in `directory` has damage that no interrupted write explains. Blocks.
+  static Status verify_files(FileSystem& file_system, const std::string& directory);
+
+  static HashRecord create_record(const StateSummary& summary, uint64_t key_fingerprint);
+  // Returns the intact records of the files in `directory`, in no order. Blocks.
+  static std::vector<HashRecord> read_records(FileSystem& file_system,
+                                              const std::string& directory);
+
+  // Returns whether a record has the state of `summary` at its index, whatever log led there.
+  bool has_recorded_state(const StateSummary& summary) const;
+  // Returns whether check_and_record() has an earlier process's record to compare with `summary`.
+  bool has_stored_record(const StateSummary& summary) const;
+  // The highest index among the records of earlier processes, or 0.
+  LogIndex get_last_stored_index() const {
+    return stored_records_.empty() ? LogIndex() : stored_records_.back().index;
+  }
+  // Fails if an earlier process had another state after the same log. Otherwise records `summary`.
+  Status check_and_record(const StateSummary& summary);
+  // Starts a due write, and returns the time of the next one. With `keeps_covered_records`, the
+  // files hold at least the newest 87,000 records, even if the checkpoint covers them.
+  MonotonicTime poll(MonotonicTime now, LogIndex checkpoint_index, bool keeps_covered_records);
+  // For a discarded state, after which an entry may rightly have another effect.
+  void clear_records();
+  // Makes every record durable, and blocks. Later records are not written.
+  void close_files();
+
+ private:
   struct RecordFile {
     std::string path;
     LogIndex last_index;  // The highest among its records.
@@ -67,7 +74,6 @@ class StateHashLog {
     std::vector<uint64_t> damaged_offsets;
   };
 
-  uint64_t compute_log_checksum(const StateSummary& summary) const;
   Status write_bytes(RecordFile& target, uint64_t offset, ByteView bytes);
   Status write_records(RecordFile& target, uint64_t offset, ByteView records, bool is_sync_due);
   Status remove_files();

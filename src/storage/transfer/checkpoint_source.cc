@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "storage/transfer/peer_run_records.h"
+#include "storage/transfer/state_comparison.h"
 
 namespace cidrel {
 namespace {
@@ -51,6 +52,7 @@ void CheckpointSource::register_methods(RpcRegistry& registry) {
   register_method<PinCheckpointRequest>(registry);
   register_method<ReadCheckpointFileRequest>(registry);
   register_method<ReadRunRecordsRequest>(registry);
+  register_method<ReadStateHashesRequest>(registry);
   register_method<ReportDamageRequest>(registry);
   register_method<ReleaseCheckpointRequest>(registry);
 }
@@ -103,6 +105,10 @@ Result<Bytes> CheckpointSource::handle_request(const ReadCheckpointFileRequest& 
 
 Result<Bytes> CheckpointSource::handle_request(const ReadRunRecordsRequest& request) const {
   return read_run_records(store_, request);
+}
+
+Result<Bytes> CheckpointSource::handle_request(const ReadStateHashesRequest& request) const {
+  return encode_values(list_newest_state_hashes(store_, request.last_index));
 }
 
 Result<Bytes> CheckpointSource::handle_request(const ReleaseCheckpointRequest& request) {

@@ -5,9 +5,11 @@
 #include "base/background_task.h"
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/peer_order.h"
 #include "base/replica_names.h"
 #include "protocol/types/quorum.h"
 #include "storage/transfer/prefix_comparison.h"
+#include "storage/transfer/state_comparison.h"
 
 namespace cidrel {
 namespace {
@@ -149,8 +151,17 @@ void StateTransfer::start_round() {
                                  ? Position{}
                                  : history_.get_last_position()]() -> Result<DownloadPlan> {
         CIDREL_ASSIGN_OR_RETURN(auto choice, selector_.pin_checkpoint(request, downloaded_index));
+        if (choice.source >= kFirstSlotIndex) {
+          const Status status = compare_member_state(environment_, choice.source, choice.manifest);
+          if (!status) selector_.record_failure();
+          CIDREL_RETURN_IF_ERROR(status);
+        }
+        // A difference is fatal, so a member whose state is unproven has no say.
         std::vector<ReplicaIndex> sources{choice.source};
-        std::ranges::remove_copy(request.sources, std::back_inserter(sources), choice.source);
+        std::ranges::copy_if(request.sources, std::back_inserter(sources),
+                             [&](ReplicaIndex source) {
+                               return source != choice.source && source < kFirstSlotIndex;
+                             });
         CIDREL_RETURN_IF_ERROR(compare_history_prefix(
             history_, std::min(unverified_position, choice.manifest.summary.position),
             choice.manifest.branches, environment_.peers, sources));

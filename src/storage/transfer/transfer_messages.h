@@ -58,6 +58,13 @@ struct ReadRunRecordsRequest {
                 id_loss_count)
 };
 
+// Returns the newest records of the source's StateHashLog and checkpoint through `last_index`.
+struct ReadStateHashesRequest {
+  static constexpr std::string_view kMethod = "checkpoint.hashes";
+  LogIndex last_index;
+  CIDREL_FIELDS(last_index)
+};
+
 struct ReleaseCheckpointRequest {
   static constexpr std::string_view kMethod = "checkpoint.release";
   uint64_t lease_id = 0;

@@ -57,6 +57,7 @@ class HistoryHarness {
     LogBranches branches;
     InheritedRanges inherited_ranges;
     std::optional<Hash128> request_hash;  // At `checkpoint_position`.
+    std::optional<PeerList> peer_list;    // By default, all other replicas.
     Status status;
   };
 
@@ -89,9 +90,9 @@ class HistoryHarness {
     CIDREL_ASSIGN_OR_RETURN(
         replica.history,
         History::open({replica.disk, replica.runners, client, "/history", "cluster", index,
-                       static_cast<uint32_t>(replicas.size()), PeerList(index, replicas.size()),
-                       archive_store, "/history.staging", [&replica] { return replica.log; },
-                       replica.stored_log,
+                       static_cast<uint32_t>(replicas.size()),
+                       replica.peer_list.value_or(PeerList(index, replicas.size())), archive_store,
+                       "/history.staging", [&replica] { return replica.log; }, replica.stored_log,
                        /*untagged_segments=*/{}, hasher, /*write_untagged_segments=*/{},
                        find_write_hash, derive_request_hashes},
                       options, replica.checkpoint_position, replica.branches,

@@ -1,6 +1,7 @@
 // No last copy is deleted on trust, and an archived entry of the log stays readable.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "clock/software_clock.h"
 #include "support/metric_table.h"
@@ -138,6 +139,63 @@ TEST_F(SoleCopyTest, RecentGapIsNoExpiry) {
   expect_trimmed_before(0, gap.first, gap.last + 1);
 }
 
+// The positions through 500 are two days old, and the later ones are new.
+class PartlyExpiredArchiveTest : public SoleCopyTest {
+ protected:
+  void SetUp() override {
+    options.archive.has_expiry = true;
+    options.archive_delay = 10ms;
+    options.retention_bytes = kLimitBytes;
+    first_time_us_ = (read_wall_time() - 48h) / 1us;
+    ASSERT_TRUE(open_replica(0) && archive_through(0, 500));
+    first_time_us_ = read_wall_time() / 1us;
+    ASSERT_TRUE(archive_through(0, 2000) && wait_for_trim(0, 1000));
+  }
+
+  // Returns the last removed position.
+  Position remove_objects_through(Position position) {
+    Position last;
+    for (const std::string& path : list_segments(archive_disk)) {
+      if (parse_range(path).first > position) break;
+      last = parse_range(path).last;
+      EXPECT_TRUE(archive_disk.remove_file(path));
+    }
+    run_for(50ms);
+    return last;
+  }
+  Result<HistorySource> open_expiring_archive() {
+    return open_history_archive(archive_disk, {.directory = "/archive", .has_expiry = true},
+                                "cluster");
+  }
+};
+
+TEST_F(PartlyExpiredArchiveTest, OldObjectsExpire) {
+  remove_objects_through({500});
+  expect_trimmed_before(0, {1}, {501});
+  EXPECT_EQ(replicas[0].history->find_archived_range()->first, Position{501});
+  EXPECT_TRUE(open_expiring_archive());
+}
+
+TEST_F(PartlyExpiredArchiveTest, RecentOldestObjectIsLostUntilItIsDeclaredAbsent) {
+  const Position last = remove_objects_through({501});
+  expect_trimmed_before(0, {1}, {501});
+  EXPECT_EQ(replicas[0].history->find_archived_range()->first, Position{501});
+  EXPECT_FALSE(open_expiring_archive());
+  const Result<HistoryPage> page = get_source(0)({Position{501}, 1});
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.get_error().error_number, kUnavailableObjectError);
+
+  ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, {{501}, last}));
+  expect_trimmed_before(0, {501}, last + 1);
+  EXPECT_TRUE(open_expiring_archive());
+}
+
+// The lifecycle rule keeps objects for 30 days, which no file or option records.
+TEST_F(PartlyExpiredArchiveTest, KnownIssueLostObjectOlderThanADayCountsAsExpired) {
+  remove_objects_through({1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_source(0)({Position{1}, 1})), "Actual: true");
+}
+
 TEST_F(SoleCopyTest, ScrubUploadsARecentObjectAgainDespiteExpiry) {
   options.archive.has_expiry = true;
   options.scrub_interval = 100ms;
@@ -263,6 +321,46 @@ TEST_F(LastCopyTest, EntryWithAnotherTimeStopsNoArchiving) {
   first_time_us_ = 1;
   ASSERT_TRUE(open_replica(1) && archive_through(1, 2000));
   EXPECT_TRUE(wait_for_trim(1, 1000));
+}
+
+// Replica 0 is the sole voter, and has lost its history through 1000. The others are learners.
+class LearnerCopyTest : public LastCopyTest {
+ protected:
+  LearnerCopyTest() {
+    archive_store = nullptr;
+    replicas[0].peer_list.emplace(0, 1).set_other_members(0b110);
+    for (const ReplicaIndex index : {1U, 2U}) replicas[index].peer_list.emplace(kLearnerIndex, 1);
+  }
+};
+
+TEST_F(LearnerCopyTest, DivergedLearnerSuppliesNoEntry) {
+  ASSERT_TRUE(open_replica(1) && commit_through(1, 1000, /*log_id=*/1));
+  ASSERT_TRUE(open_without_history(0, 1000));
+  for (int step = 0; step < 1000; ++step) {
+    run_for(100us);
+    ASSERT_FALSE(replicas[0].history->read({Position{1}, 1}));
+  }
+  ASSERT_TRUE(open_replica(2) && commit_through(2, 1000) && wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {1000}}));
+}
+
+TEST_F(LearnerCopyTest, LearnerSuppliesTheEntriesBeforeItsDivergence) {
+  ASSERT_TRUE(open_replica(1) && commit_through(1, 1000) && commit_through(1, 1200, /*log_id=*/1));
+  ASSERT_TRUE(open_without_history(0, 1000) && commit_through(0, 1200) && wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {1200}}));
+}
+
+TEST_F(LearnerCopyTest, LaterHashProvesALearnerThatLacksTheEndOfTheGap) {
+  ASSERT_TRUE(open_replica(1) && commit_through(1, 900) && commit_through(1, 1100) &&
+              commit_through(1, 1200));
+  stop_replica(1);
+  for (const std::string& path : list_segments(replicas[1].disk)) {
+    if (PositionRange{{901}, {1100}}.contains(parse_range(path).first))
+      replicas[1].disk.truncate_file(path, 0);
+  }
+  ASSERT_TRUE(open_replica(1) && open_without_history(0, 1000) && commit_through(0, 1200));
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->get_missing_count() == 100; }));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {900}}));
 }
 
 // Only replica 0 has the history, which begins at position 1001.

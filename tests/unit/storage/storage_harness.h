@@ -28,7 +28,8 @@ struct StorageHarness {
                                       .replica_count = replica_count,
                                       .boot_nonce = scheduler.get_random().draw_bits(),
                                       .probe_memory = [this] { return memory; },
-                                      .get_log_identity = [this] { return log_identity; }},
+                                      .get_log_identity = [this] { return log_identity; },
+                                      .peer_list = peer_list},
                                      options.storage, options.dedup, options.history));
     storage->register_methods(servers.get_server(0));
     executed_index = storage->get_checkpoint().point.index;
@@ -118,6 +119,7 @@ struct StorageHarness {
   std::string own_cluster_id = "test";
   std::string directory = "/data";
   uint32_t replica_count = 3;
+  std::optional<PeerList> peer_list;
   MemorySpace memory;
   LogIdentity log_identity;
   OrderKey order_key;  // Of every entry, as is `log_hash`.
