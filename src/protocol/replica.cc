@@ -362,7 +362,7 @@ void Replica::start_recovery(std::string_view reason) {
   end_role(ReplicaState::kRecovering);
   recovery_.emplace(context_, ++recovery_count_);
   // The next incarnation voids its acknowledgements.
-  context_.gap_suffix.clear();
+  context_.gap_suffix.abandon_entries();
 }
 
 // Adopting a checkpoint skips entries, which the history must then fetch from peers. If every
@@ -452,6 +452,7 @@ void Replica::poll_gap() {
   gap_voter_.poll(!leader_ && context_.is_streaming && !catch_up_.needs_checkpoint());
   const std::optional<GapAnchor>& anchor = context_.gap_suffix.get_anchor();
   if (!anchor) return;
+  if (get_epoch(anchor->view) != get_view_epoch()) return context_.gap_suffix.abandon_entries();
   if (is_gap_suffix_obsolete(context_)) return context_.gap_suffix.clear();
   if (is_gap_filled(context_))
     return restart_role(anchor->view, [&] { join_gap_suffix(context_); });

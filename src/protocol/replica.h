@@ -70,6 +70,8 @@ class Replica {
   void report_metrics(MetricSink& sink) const;
   const ReplicaLog& get_log() const { return context_.log; }
   const GapSuffix& get_gap_suffix() const { return context_.gap_suffix; }
+  // Call it once the abandoned entries of the GapSuffix are saved, and before the next poll().
+  void clear_gap_suffix() { context_.gap_suffix.clear(); }
   LogId get_log_id() const { return context_.get_log_id(); }
   const LogLineage& get_lineage() const { return context_.metadata.get_lineage(); }
   // The log that the committed entries are known to belong to, or 0. Only nodes of that log may
@@ -122,7 +124,8 @@ class Replica {
   struct AbandonedState {
     MonotonicTime time;
     View commit_view;
-    LogIndex commit_point;
+    const ReplicaLog& log;
+    LogIndex final_index;                // The history lacks the writes of later entries.
     std::optional<ReplicaIndex> source;  // The peer that has executed most of the new log.
   };
   // The replica discards such a state only when `guard` returns true.

@@ -29,8 +29,8 @@ bool Replica::is_log_serving() const {
 }
 
 Replica::AbandonedState Replica::describe_abandoned_state() const {
-  AbandonedState state{context_.now.monotonic, context_.get_commit_view(),
-                       context_.log.get_commit_point()};
+  AbandonedState state{context_.now.monotonic, context_.get_commit_view(), context_.log,
+                       executor_.get_final_index()};
   const ReplicaMask sources = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(state.time) && peer.is_participating() &&
            get_epoch(peer.heartbeat.last_normal_view) == get_view_epoch();

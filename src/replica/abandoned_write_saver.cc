@@ -1,12 +1,14 @@
 #include "replica/abandoned_write_saver.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <utility>
 
 #include "base/logging.h"
 #include "disk/data_layout.h"
 #include "disk/file_util.h"
+#include "net/old_release.h"
 #include "node/json_text.h"
 #include "protocol/types/quorum.h"
 #include "state/command_words.h"
@@ -19,6 +21,7 @@ namespace {
 
 constexpr std::string_view kBranchesMethod = "history.branches";
 constexpr Duration kRetryInterval = 200ms;
+constexpr size_t kLogPageBytes = size_t{1} << 20;
 
 struct LogOutline {
   Position last_position;
@@ -48,8 +51,7 @@ class LineFile {
     if (!writer_) return {};
     CIDREL_RETURN_IF_ERROR(writer_->finish());
     log_event(LogLevel::kWarning, "writes_abandoned",
-              "{} has {} writes of the replaced log, which the new one may lack", path_,
-              line_count_);
+              "{} has {} writes that the cluster's log may lack", path_, line_count_);
     return {};
   }
 
@@ -105,6 +107,41 @@ std::string format_entry(const CommandTable& commands, Position position,
                      is_decoded ? format_reply(reply) : format_json_bytes(entry.reply));
 }
 
+// For the writes of log entries that have no position and no reply.
+class EntryFile : public LineFile {
+ public:
+  EntryFile(const AbandonedWriteSaver::Parameters& parameters, const CommandTable& commands,
+            std::string_view name)
+      : LineFile(parameters.file_system, parameters.data_directory, name),
+        hasher_(parameters.request_id_key),
+        preparer_(commands, hasher_) {}
+
+  Status append_writes(LogIndex index, const SharedBytes& payload) {
+    preparer_.prepare_batch(payload, batch_);
+    for (const PreparedCommand& command : batch_.commands) {
+      if (!command.parsed.spec->is_write()) continue;
+      CIDREL_RETURN_IF_ERROR(append_line(
+          fmt::format(R"({{"index":{},"command":{}}})", index, format_command(command.parsed))));
+    }
+    return {};
+  }
+
+ private:
+  const KeyHasher hasher_;
+  BatchPreparer preparer_;
+  PreparedBatch batch_;
+};
+
+// Returns the index that follows the range of entries from `index` that `log` does not store.
+LogIndex skip_missing_entries(const StoredLog& log, LogIndex index, LogIndex last_index) {
+  const auto indexes = std::views::iota(index.value + 1, last_index.value + 1);
+  const auto end = std::ranges::partition_point(indexes, [&](uint64_t value) {
+    const Result<LogPage> page = log.read_page({value}, {value}, 1);
+    return !page && page.get_error().error_number == ENOENT;
+  });
+  return end == indexes.end() ? last_index + 1 : LogIndex{*end};
+}
+
 }  // namespace
 
 AbandonedWriteSaver::AbandonedWriteSaver(Parameters parameters)
@@ -122,56 +159,70 @@ void AbandonedWriteSaver::register_methods(RpcRegistry& registry) {
 }
 
 Status AbandonedWriteSaver::save_uncommitted_writes(const ReplicaLog& log, uint64_t new_epoch) {
-  LineFile file(parameters_.file_system, parameters_.data_directory,
-                fmt::format("before-epoch-{}-indexes-{}-{}.jsonl", new_epoch,
-                            log.get_commit_point() + 1, log.get_last_index()));
-  const KeyHasher hasher(parameters_.request_id_key);
-  BatchPreparer preparer(commands_, hasher);
-  PreparedBatch batch;
+  EntryFile file(parameters_, commands_,
+                 fmt::format("before-epoch-{}-indexes-{}-{}.jsonl", new_epoch,
+                             log.get_commit_point() + 1, log.get_last_index()));
   for (LogIndex index = log.get_commit_point() + 1; index <= log.get_last_index(); ++index) {
     const KeyedBatch& entry = log.get_keyed_batch(index);
     if (get_epoch(entry.key.view) >= new_epoch) break;
-    preparer.prepare_batch(entry.batch->payload, batch);
-    for (const PreparedCommand& command : batch.commands) {
-      if (!command.parsed.spec->is_write()) continue;
-      CIDREL_RETURN_IF_ERROR(file.append_line(
-          fmt::format(R"({{"index":{},"command":{}}})", index, format_command(command.parsed))));
-    }
+    CIDREL_RETURN_IF_ERROR(file.append_writes(index, entry.batch->payload));
   }
   return file.finish_file();
 }
 
+Status AbandonedWriteSaver::save_gap_suffix(const GapSuffix& suffix) {
+  const GapAnchor& anchor = *suffix.get_abandoned_anchor();
+  LogIndex index = anchor.index;
+  EntryFile file(parameters_, commands_,
+                 fmt::format("view-{}-indexes-{}-{}.jsonl", anchor.view.value, index + 1,
+                             index + suffix.get_entries().size()));
+  for (const KeyedBatch& entry : suffix.get_entries())
+    CIDREL_RETURN_IF_ERROR(file.append_writes(++index, entry.batch->payload));
+  return file.finish_file();
+}
+
 bool AbandonedWriteSaver::save_committed_writes(const Replica::AbandonedState& state) {
-  if (saved_state_ == std::pair(state.commit_view, state.commit_point)) {
+  const ReplicaLog& log = state.log;
+  const std::tuple progress(state.commit_view, log.get_commit_point(), state.final_index);
+  if (saved_state_ == progress) {
     saved_state_.reset();
     return true;
   }
-  if (!state.source || state.time < next_attempt_time_) return false;
+  UnexecutedEntries entries{state.final_index, std::max(state.final_index, log.get_base_index())};
+  const bool awaits_flush =
+      entries.base_index > std::max(state.final_index, parameters_.stored_log.get_durable_index());
+  if (!state.source || state.time < next_attempt_time_ || awaits_flush) return false;
   next_attempt_time_ = kNever;
+  for (LogIndex index = entries.base_index + 1; index <= log.get_commit_point(); ++index)
+    entries.later_payloads.push_back(log.get_keyed_batch(index).batch->payload);
   if (!runner_)
     runner_ = parameters_.runner_factory.create_runner("abandoned", TaskPriority::kCatchUp);
   const auto status = std::make_shared<Status>();
-  runner_->submit([this, status,
-                   state] { *status = copy_history(*state.source, get_epoch(state.commit_view)); },
-                  [this, status, state] {
-                    next_attempt_time_ = state.time + (*status ? 0ms : kRetryInterval);
-                    if (*status) saved_state_ = {state.commit_view, state.commit_point};
-                    const std::string error = *status ? "" : status->get_error().message;
-                    if (std::exchange(last_error_, error) != error && !error.empty())
-                      log_event(LogLevel::kWarning, "abandoned_writes_not_saved", "{}", error);
-                  });
+  runner_->submit(
+      [this, status, entries = std::move(entries), source = *state.source,
+       epoch = get_epoch(state.commit_view)] {
+        *status = copy_history(source, epoch);
+        if (*status) *status = copy_unexecuted_entries(entries, epoch);
+      },
+      [this, status, progress, time = state.time] {
+        next_attempt_time_ = time + (*status ? 0ms : kRetryInterval);
+        if (*status) saved_state_ = progress;
+        const std::string error = *status ? "" : status->get_error().message;
+        if (std::exchange(last_error_, error) != error && !error.empty())
+          log_event(LogLevel::kWarning, "abandoned_writes_not_saved", "{}", error);
+      });
   return false;
 }
 
-// Returns the first position of `range` that the log of `source` may lack.
-Result<Position> AbandonedWriteSaver::find_branch_position(ReplicaIndex source, PositionRange range,
-                                                           uint64_t epoch) {
+// Returns the first position of `range` that the log of `source` may lack, or nothing if `source`
+// runs release 0.4.0.
+Result<std::optional<Position>> AbandonedWriteSaver::find_branch_position(ReplicaIndex source,
+                                                                          PositionRange range,
+                                                                          uint64_t epoch) {
   const Result<Bytes> answer = parameters_.peers.call(source, kBranchesMethod, {});
   if (!answer) {
-    // Release 0.4.0 serves its history, but lacks the method. Then every write is saved.
-    if (answer.get_error().message.find("has no method") == std::string::npos)
-      return answer.get_error();
-    return range.first;
+    if (!indicates_missing_method(answer.get_error())) return answer.get_error();
+    return std::optional<Position>();
   }
   const std::optional<LogOutline> outline = decode_value<LogOutline>(*answer);
   if (!outline) return make_error("the answer to {} is malformed", kBranchesMethod);
@@ -182,7 +233,7 @@ Result<Position> AbandonedWriteSaver::find_branch_position(ReplicaIndex source, 
   for (const InheritedRange& inherited : outline->inherited_ranges) {
     if (inherited.commit_epoch > epoch) position = std::min(position, inherited.positions.first);
   }
-  return position;
+  return std::optional(position);
 }
 
 Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch) {
@@ -190,7 +241,9 @@ Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch) {
   CIDREL_ASSIGN_OR_RETURN(const HistoryPage end, history.read({.from = {1}, .max_count = 0}));
   PositionRange range{{1}, end.last_position};
   if (range.get_count() == 0) return {};
-  CIDREL_ASSIGN_OR_RETURN(range.first, find_branch_position(source, range, epoch));
+  CIDREL_ASSIGN_OR_RETURN(const std::optional<Position> branch_position,
+                          find_branch_position(source, range, epoch));
+  range.first = branch_position.value_or(range.first);
   LineFile file(parameters_.file_system, parameters_.data_directory,
                 fmt::format("epoch-{}-positions-{}-{}.jsonl", epoch, range.first, range.last));
   for (Position position = range.first; position <= range.last;) {
@@ -202,9 +255,55 @@ Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch) {
       position = std::max(position + 1, page ? page->oldest_position : Position());
       continue;
     }
+    // Without the branch position, only a comparison shows which writes the new log has kept.
+    Result<HistoryPage> kept = HistoryPage();
+    if (!branch_position) {
+      kept = read_history_from_replica(
+          parameters_.peers, source,
+          {.from = position, .max_count = page->entry_count, .is_archive_allowed = false});
+    }
+    if (!kept && !indicates_absent_entry(kept.get_error())) return kept.get_error();
+    ByteReader kept_reader(kept ? ByteView(kept->entries) : ByteView());
+    const bool has_kept_entries = kept && kept->entry_count > 0;
     ByteReader reader(page->entries);
-    for (HistoryEntry entry; !reader.get_remainder().empty() && reader.read(entry); ++position)
+    for (HistoryEntry entry; !reader.get_remainder().empty() && reader.read(entry); ++position) {
+      if (HistoryEntry kept_entry; has_kept_entries) {
+        if (kept_reader.get_remainder().empty()) break;
+        if (kept_reader.read(kept_entry) && encode_values(kept_entry) == encode_values(entry))
+          continue;
+      }
       CIDREL_RETURN_IF_ERROR(file.append_line(format_entry(commands_, position, entry)));
+    }
+  }
+  return file.finish_file();
+}
+
+Status AbandonedWriteSaver::copy_unexecuted_entries(const UnexecutedEntries& entries,
+                                                    uint64_t epoch) {
+  LogIndex index = entries.final_index + 1;
+  EntryFile file(parameters_, commands_,
+                 fmt::format("epoch-{}-indexes-{}-{}.jsonl", epoch, index,
+                             entries.base_index + entries.later_payloads.size()));
+  const StoredLog& log = parameters_.stored_log;
+  while (index <= entries.base_index) {
+    if (!runner_->pause_for({})) return make_error("the replica is stopping");
+    const Result<LogPage> page = log.read_page(index, entries.base_index, kLogPageBytes);
+    if (!page && !indicates_absent_entry(page.get_error())) return page.get_error();
+    const auto stored_entries = page ? page->decode_entries() : std::nullopt;
+    if (!stored_entries) {
+      const bool is_missing = !page && page.get_error().error_number == ENOENT;
+      index = is_missing ? skip_missing_entries(log, index, entries.base_index) : index + 1;
+      continue;
+    }
+    for (const LogPageEntry& entry : *stored_entries) {
+      CIDREL_RETURN_IF_ERROR(
+          file.append_writes(entry.point.index, std::make_shared<const Bytes>(entry.payload)));
+    }
+    index = page->range.last.index + 1;
+  }
+  for (const SharedBytes& payload : entries.later_payloads) {
+    CIDREL_RETURN_IF_ERROR(file.append_writes(index, payload));
+    ++index;
   }
   return file.finish_file();
 }

@@ -3,16 +3,18 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
+#include <tuple>
+#include <vector>
 
 #include "history/history.h"
+#include "protocol/log/stored_log.h"
 #include "protocol/replica.h"
 #include "state/command_table.h"
 
 namespace cidrel {
 
-// Before a replica leaves a log that an accepted loss has replaced, this copies the writes that the
-// new log may lack into text files, which only an operator deletes. For the ordering thread.
+// Before a replica drops writes that may have been acknowledged, and that the cluster's log may
+// lack, this copies them into text files, which only an operator deletes. For the ordering thread.
 class AbandonedWriteSaver {
  public:
   // The references outlive the saver.
@@ -20,6 +22,7 @@ class AbandonedWriteSaver {
     FileSystem& file_system;
     std::string data_directory;
     History& history;
+    const StoredLog& stored_log;
     const StateMachine& state_machine;
     Bytes request_id_key;
     PeerRpcClient& peers;  // Of the new log.
@@ -32,17 +35,29 @@ class AbandonedWriteSaver {
 
   // Saves the writes after the commit point of `log` that were ordered before `new_epoch`. Blocks.
   Status save_uncommitted_writes(const ReplicaLog& log, uint64_t new_epoch);
-  // Saves the history from where the new log differs, in the background. Call it until it returns
-  // true.
+  // Saves the abandoned entries of `suffix`. Blocks.
+  Status save_gap_suffix(const GapSuffix& suffix);
+  // Saves the history from where the new log differs, and the committed entries that are not
+  // executed, in the background. Call it until it returns true.
   bool save_committed_writes(const Replica::AbandonedState& state);
 
  private:
-  Result<Position> find_branch_position(ReplicaIndex source, PositionRange range, uint64_t epoch);
+  // The committed entries after `final_index`. Those through `base_index` are only on the disk.
+  struct UnexecutedEntries {
+    LogIndex final_index;
+    LogIndex base_index;
+    std::vector<SharedBytes> later_payloads;
+  };
+
+  Result<std::optional<Position>> find_branch_position(ReplicaIndex source, PositionRange range,
+                                                       uint64_t epoch);
   Status copy_history(ReplicaIndex source, uint64_t epoch);
+  Status copy_unexecuted_entries(const UnexecutedEntries& entries, uint64_t epoch);
 
   const Parameters parameters_;
   const CommandTable commands_;
-  std::optional<std::pair<View, LogIndex>> saved_state_;    // The view and the commit point.
+  // The view, the commit point and the final index.
+  std::optional<std::tuple<View, LogIndex, LogIndex>> saved_state_;
   MonotonicTime next_attempt_time_ = MonotonicTime::min();  // kNever during one.
   std::string last_error_;
   std::unique_ptr<TaskRunner> runner_;

@@ -64,6 +64,15 @@ Result<std::unique_ptr<GenerationManager>> GenerationManager::open(Parameters pa
       new GenerationManager(std::move(parameters), std::move(token_files)));
   manager->is_founding_ = restored.metadata.is_newly_formatted();
   CIDREL_RETURN_IF_ERROR(manager->record_initial_membership(restored));
+  // A Membership that a peer has supplied may make the member a learner, which drops those entries.
+  if (const Membership& membership = manager->membership_;
+      membership.epoch > get_epoch(restored.metadata.view) &&
+      !membership.find_voter_index(manager->parameters_.member.name)) {
+    restored.open_log =
+        std::make_unique<ReplicaLog>(manager->parameters_.wal, std::exchange(restored.log, {}));
+    CIDREL_RETURN_IF_ERROR(
+        manager->parameters_.saver.save_uncommitted_writes(*restored.open_log, membership.epoch));
+  }
   const bool is_complete = restored.metadata.is_complete();
   manager->awaits_confirmation_ = manager->may_have_later_voters(restored);
   manager->poll_time_ = now.monotonic;
@@ -319,17 +328,20 @@ Status GenerationManager::adopt_offer(ClockReading now) {
 
 bool GenerationManager::save_uncommitted_writes(MonotonicTime now) {
   const uint64_t epoch = std::max(membership_.epoch, replica_->get_view_epoch());
-  if (epoch == saved_epoch_) [[likely]]
+  const GapSuffix& suffix = replica_->get_gap_suffix();
+  if (epoch == saved_epoch_ && !suffix.get_abandoned_anchor()) [[likely]]
     return true;
   if (now < save_time_) return false;
   const LocalMember own = replica_->describe_member(membership_);
-  const Status status = get_epoch(own.last_normal_view) < epoch
-                            ? parameters_.save_uncommitted_writes(own.log, epoch)
-                            : Status();
-  if (status) {
-    saved_epoch_ = epoch;
-    return true;
+  Status status = epoch != saved_epoch_ && get_epoch(own.last_normal_view) < epoch
+                      ? parameters_.saver.save_uncommitted_writes(own.log, epoch)
+                      : Status();
+  if (status) saved_epoch_ = epoch;
+  if (status && suffix.get_abandoned_anchor()) {
+    status = parameters_.saver.save_gap_suffix(suffix);
+    if (status) replica_->clear_gap_suffix();
   }
+  if (status) return true;
   if (std::exchange(store_error_, status.get_error().message).empty())
     log_event(LogLevel::kWarning, "abandoned_writes_not_saved", "{}", store_error_);
   save_time_ = now + kStoreRetryInterval;

@@ -8,6 +8,7 @@
 #include "protocol/membership/generation_entry.h"
 #include "protocol/membership/peer_router.h"
 #include "protocol/replica.h"
+#include "replica/abandoned_write_saver.h"
 
 namespace cidrel {
 
@@ -43,8 +44,7 @@ class GenerationManager final : public MembershipFollower {
     ReplicaFactory create_replica;
     // See infer_logged_versions(). Only open() calls it.
     std::function<Versions(const RestoredReplica&)> infer_versions;
-    // See AbandonedWriteSaver.
-    std::function<Status(const ReplicaLog&, uint64_t new_epoch)> save_uncommitted_writes;
+    AbandonedWriteSaver& saver;
   };
 
   static Result<std::unique_ptr<GenerationManager>> open(Parameters parameters,

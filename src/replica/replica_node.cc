@@ -121,8 +121,9 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   node->page_service_ = std::make_unique<LogPageService>(
       peer_list, *node->stored_log_, *node->peers_, environment.wal_runner_factory);
   AbandonedWriteSaver& saver = node->abandoned_write_saver_.emplace(AbandonedWriteSaver::Parameters{
-      storage.file_system, storage.directory, node->get_history(), storage.state_machine,
-      storage.request_id_key, *node->peers_, environment.wal_runner_factory});
+      storage.file_system, storage.directory, node->get_history(), *node->stored_log_,
+      storage.state_machine, storage.request_id_key, *node->peers_,
+      environment.wal_runner_factory});
   const auto create_replica = [&node = *node, &saver, protocol](const ReplicaIdentity& role,
                                                                 RestoredReplica state,
                                                                 ClockReading now) {
@@ -142,8 +143,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
       GenerationManager::open(
           {member, storage.file_system, storage.directory, *node->wal_, *node->execution_,
            *node->router_, peer_list, replica_identity, protocol.trust_rebooted_disks,
-           create_replica, infer_versions,
-           std::bind_front(&AbandonedWriteSaver::save_uncommitted_writes, &saver)},
+           create_replica, infer_versions, saver},
           std::move(restored), read_clock()));
   std::shared_ptr<ObjectStore> archive_store = storage.archive_store;
   if (!archive_store) {

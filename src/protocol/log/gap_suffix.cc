@@ -10,6 +10,7 @@ GapSuffix::GapSuffix(WriteAheadLog& wal, RestoredGapSuffix restored)
     memory_bytes_ += entry.batch->get_memory_bytes();
     first_sequence_ = std::min(first_sequence_, entry.first_sequence);
   }
+  if (restored.is_abandoned) abandon_entries();
 }
 
 bool GapSuffix::continues(const LogPoint& point) const {
@@ -39,8 +40,8 @@ uint64_t GapSuffix::sum_write_counts(const std::function<uint64_t(ByteView)>& co
 }
 
 WalSequence GapSuffix::append_entries(const GapAnchor& anchor, std::vector<KeyedBatch> entries) {
-  CIDREL_ASSERT(anchor_.value_or(anchor) == anchor && !entries.empty(), "view {}, index {}",
-                anchor.view, anchor.index);
+  CIDREL_ASSERT(anchor_.value_or(anchor) == anchor && !abandoned_anchor_ && !entries.empty(),
+                "view {}, index {}", anchor.view, anchor.index);
   anchor_ = anchor;
   const size_t first_offset = entries_.size();
   for (KeyedBatch& entry : entries) {
@@ -73,8 +74,13 @@ WalSequence GapSuffix::write_records(size_t first_offset) {
   return sequence;
 }
 
+void GapSuffix::abandon_entries() {
+  if (anchor_) abandoned_anchor_ = std::exchange(anchor_, std::nullopt);
+}
+
 void GapSuffix::clear() {
-  if (!std::exchange(anchor_, std::nullopt)) return;
+  if (!anchor_ && !abandoned_anchor_) return;
+  anchor_ = abandoned_anchor_ = std::nullopt;
   entries_.clear();
   memory_bytes_ = counted_entry_count_ = write_count_ = 0;
   first_sequence_ = kNoSequence;

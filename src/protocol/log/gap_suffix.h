@@ -13,6 +13,7 @@ namespace cidrel {
 struct RestoredGapSuffix {
   std::optional<GapAnchor> anchor;
   std::deque<KeyedBatch> entries;
+  bool is_abandoned = false;  // See GapSuffix::abandon_entries().
 };
 
 // The entries of one view's log that follow a committed prefix which this replica still lacks. The
@@ -22,8 +23,9 @@ class GapSuffix {
  public:
   GapSuffix(WriteAheadLog& wal, RestoredGapSuffix restored);
 
-  // Set while the suffix has entries.
+  // Set while the suffix has entries that are not abandoned.
   const std::optional<GapAnchor>& get_anchor() const { return anchor_; }
+  const std::optional<GapAnchor>& get_abandoned_anchor() const { return abandoned_anchor_; }
   const std::deque<KeyedBatch>& get_entries() const { return entries_; }
   LogIndex get_last_index() const {
     return anchor_ ? anchor_->index + entries_.size() : LogIndex();
@@ -44,9 +46,14 @@ class GapSuffix {
   WalSequence append_entries(const GapAnchor& anchor, std::vector<KeyedBatch> entries);
   // Stores the suffix again, so that the pages after its first record can be released.
   void rewrite_records();
+  // The entries will never join the log, but may be the last copies of acknowledged writes. They
+  // stay stored until the owner has saved them, and calls clear().
+  void abandon_entries();
   void clear();
   // For the next GapSuffix on the same write-ahead log.
-  RestoredGapSuffix release_entries() && { return {anchor_, std::move(entries_)}; }
+  RestoredGapSuffix release_entries() && {
+    return {anchor_ ? anchor_ : abandoned_anchor_, std::move(entries_), !anchor_};
+  }
 
  private:
   static constexpr WalSequence kNoSequence{UINT64_MAX};
@@ -55,6 +62,7 @@ class GapSuffix {
 
   WalRecordWriter writer_;
   std::optional<GapAnchor> anchor_;
+  std::optional<GapAnchor> abandoned_anchor_;
   std::deque<KeyedBatch> entries_;
   uint64_t memory_bytes_ = 0;
   size_t counted_entry_count_ = 0;

@@ -61,7 +61,7 @@ void WalReplay::handle_gap() {
 
 void WalReplay::set_metadata(const Metadata& metadata) {
   metadata_ = metadata;
-  if (!metadata.is_complete()) gap_suffix_ = {};
+  if (!metadata.is_complete()) gap_suffix_.is_abandoned = true;
   if (!is_known_disk_state(metadata.disk_state) || metadata.disk_state == DiskState::kCopied) {
     error_ = make_error("write-ahead log record {} has the unknown disk state {}", sequence_,
                         static_cast<int>(metadata.disk_state));
@@ -136,7 +136,7 @@ void WalReplay::apply(const InstallRecord& record) {
 // A record whose predecessors or payloads have been released precedes a rewrite or the suffix's
 // end.
 void WalReplay::apply(const GapSuffixRecord& record) {
-  if (gap_suffix_.anchor != record.anchor) gap_suffix_ = {};
+  if (gap_suffix_.anchor != record.anchor || gap_suffix_.is_abandoned) gap_suffix_ = {};
   std::deque<KeyedBatch>& entries = gap_suffix_.entries;
   size_t offset = record.range.first_index - (record.anchor.index + 1);
   for (const OrderKey& key : record.range.keys) {
@@ -277,7 +277,7 @@ Result<RestoredReplica> WalReplay::finish() {
     }
     metadata_.checkpoint_index = checkpoint_.point.index;
   }
-  if (!metadata_.is_complete()) gap_suffix_ = {};
+  if (!metadata_.is_complete()) gap_suffix_.is_abandoned = true;
   // A transferred checkpoint may be of a later generation, whose indexes name other replicas.
   if (stored_.view > metadata_.view &&
       get_generation(stored_.view) != get_generation(metadata_.view)) {

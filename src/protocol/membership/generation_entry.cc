@@ -118,8 +118,8 @@ void GenerationEntry::leave_previous_generation(DiskState disk_state) {
       .last_normal_view = std::min(metadata_.last_normal_view, replica_.commit_view),
       .disk_state = disk_state,
       .checkpoint_index = metadata_.checkpoint_index};
-  // The majority that committed the seal has no gap; see GapVoter::record_pending_index().
-  GapSuffix(wal_, std::exchange(replica_.gap_suffix, {})).clear();
+  // A majority that has committed a seal has no gap; see GapVoter::record_pending_index().
+  replica_.gap_suffix.is_abandoned = true;
   // Nothing can commit in the previous generation any more. An incomplete disk keeps its entries,
   // for an accepted loss.
   if (metadata_.is_complete()) open_log().install_staged(metadata_);

@@ -126,10 +126,11 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
   // For an empty disk a checkpoint costs the size of the state, and the log that of its whole past.
   const bool is_empty =
       commit_point.value == 0 && (is_learner || context_.state == ReplicaState::kRecovering);
-  needs_checkpoint_ = is_empty || is_stuck;
-  // A checkpoint from before an accepted loss is kept only if the leader's keys can verify it.
   const bool is_in_epoch = get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view());
+  // Commits from before an accepted loss are verified, or saved and discarded, but never replaced.
+  needs_checkpoint_ = is_empty || (is_stuck && (is_in_epoch || commit_point.value == 0));
   if (needs_checkpoint_) {
+    // A checkpoint from before an accepted loss is kept only if the leader's keys can verify it.
     const bool allows_history_gap =
         is_empty || (stream_->is_absent_from_all_peers() && !is_executing_committed_entries);
     request_state_transfer(

@@ -177,8 +177,7 @@ bool is_gap_filled(const ReplicaContext& context) {
 
 bool is_gap_suffix_obsolete(const ReplicaContext& context) {
   const View view = context.gap_suffix.get_anchor()->view;
-  return context.metadata.get().last_normal_view > view ||
-         get_epoch(context.get_view()) != get_epoch(view);
+  return context.metadata.get().last_normal_view > view;
 }
 
 void join_gap_suffix(ReplicaContext& context) {

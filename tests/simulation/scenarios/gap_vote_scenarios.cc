@@ -2,6 +2,8 @@
 
 #include "base/logging.h"
 #include "node/fault_injector.h"
+#include "protocol/membership/membership_change.h"
+#include "simulation/scenarios/abandoned_writes.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -56,6 +58,11 @@ class GapVoteScenario : public Scenario {
     commit_credits(0, "alice", 5);
     EXPECT_TRUE(has_gap(2));
     return rule;
+  }
+  void expect_saved_gap_entries() {
+    const std::string writes = read_abandoned_files(get_replica(2));
+    for (int credit = 1001; credit <= 1005; ++credit)
+      EXPECT_THAT(writes, testing::HasSubstr(fmt::format("\"credit-{}\"", credit)));
   }
 };
 INSTANTIATE_TEST_SUITE_P(, GapVoteScenario, testing::Values(1, 2, 3),
@@ -227,6 +234,51 @@ TEST_P(GapVoteScenario, AcceptedLossKeepsTheEntriesAfterAGapThatItsSourceFills) 
   ASSERT_TRUE(get_replica(0).accept_loss(plan));
   wait_until("the kept credits",
              [&] { return get_replica(0).get_status().commit_position == Position{1005}; });
+}
+
+TEST_P(GapVoteScenario, ReplicaThatMissedAnAcceptedLossSavesTheEntriesAfterItsGap) {
+  verifies_history_ = false;
+  start_cluster_with_trimmed_log();
+  const RuleId rule = commit_after_gap();
+  get_replica(2).crash();
+  get_network().remove_rule(rule);
+  get_replica(0).wipe_disk();
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).start();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(1s);
+  get_replica(2).start();
+  wait_for_convergence();
+  expect_saved_gap_entries();
+}
+
+TEST_P(GapVoteScenario, CopiedDiskSavesTheEntriesAfterItsGapAlthoughItCrashesWhileFull) {
+  start_cluster_with_trimmed_log();
+  const RuleId rule = commit_after_gap();
+  get_replica(2).restore_disk(get_replica(2).get_disk().copy_image(),
+                              RestoreEvidence::kInodeNumbers);
+  get_network().remove_rule(rule);
+  get_replica(1).start();
+  get_replica(2).start();
+  get_replica(2).limit_free_space(0);
+  wait_until("the recovery to be recorded",
+             [&] { return !get_replica(2).read_stored_metadata().is_complete(); });
+  get_replica(2).crash();
+  cluster_->heal();
+  wait_for_convergence();
+  expect_saved_gap_entries();
+}
+
+TEST_P(GapVoteScenario, ReplicaSavesTheEntriesAfterItsGapBeforeItEntersAForcedGeneration) {
+  start_cluster_with_trimmed_log();
+  commit_after_gap();
+  get_replica(0).crash();
+  Membership forced = *plan_forced_voters(cluster_->get_membership(), {"r0", "r1", "r2"}, 1, 1);
+  forced.log_ids = {get_replica(2).get_status().lineage.id};
+  ASSERT_TRUE(get_replica(2).force_membership(forced));
+  world_.run_for(10ms);
+  expect_saved_gap_entries();
+  cluster_->set_membership(get_replica(0).get_membership());
 }
 
 TEST_P(GapVoteScenario, RebootedReplicaDoesNotVote) {

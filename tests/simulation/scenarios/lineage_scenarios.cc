@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "protocol/membership/membership_change.h"
+#include "simulation/scenarios/abandoned_writes.h"
 #include "simulation/scenarios/membership_scenario.h"
 
 namespace cidrel::simulation {
@@ -363,12 +364,7 @@ TEST_P(LineageScenario, RemovedOldVotersExitAtTheirFirstContactAndStayStopped) {
 class AbandonedWriteScenario : public LineageScenario {
  protected:
   std::string read_abandoned_writes(HostIndex host) {
-    std::string text;
-    for (const std::string& path : get_replica(host).get_disk().list_files()) {
-      if (path.starts_with("/data/abandoned/"))
-        text += get_replica(host).get_disk().get_content(path);
-    }
-    return text;
+    return read_abandoned_files(get_replica(host));
   }
 
   // Proxy 0 and the old voters go on without the standby.
@@ -427,6 +423,68 @@ TEST_P(AbandonedWriteScenario, OldVoterKeepsItsStateWhileItCannotSaveIt) {
   cluster_->heal();
   wait_for_convergence();
   EXPECT_THAT(read_abandoned_writes(0), HasSubstr(R"("position":5)"));
+}
+
+TEST_P(AbandonedWriteScenario, OldVoterSavesTheCommittedWritesThatItCannotExecute) {
+  options_.replica.wal.max_bytes = 1 << 20;
+  cut_off_voters();
+  commit_credits(0, "account", 300);
+  world_.run_for(300ms);
+  get_replica(2).crash();
+  get_replica(2).start();
+  // Execution waits for the request ID filters. The earlier entries then leave the log's memory.
+  for (const char* name : {"dedup-read", "dedup-memory"})
+    get_replica(2).get_runner_factory().suspend_runners(name, world_.get_time() + 5s);
+  commit_credits(0, "blocked", 400);
+  world_.run_for(300ms);
+  ASSERT_LT(get_replica(2).get_status().executed_index,
+            get_replica(2).get_node()->get_replica().get_log().get_base_index());
+  get_network().remove_all_rules();
+  wait_for_convergence();
+  const std::string writes = read_abandoned_writes(2);
+  for (int credit = 4; credit <= 703; ++credit)
+    ASSERT_TRUE(writes.find(fmt::format("\"credit-{}\"", credit)) != writes.npos) << credit;
+}
+
+TEST_P(AbandonedWriteScenario, OldVoterComparesEntriesWithASourceThatLacksTheBranchesMethod) {
+  cut_off_voters();
+  commit_credits(0, "account", 2);
+  wait_until("proxy 1 to follow", [&] { return cluster_->get_proxy(1).get_status().is_ready; });
+  world_.run_for(2s);
+  commit_credits(1, "account", 1);
+  for (const HostIndex host : {3, 4, 5}) {
+    cluster_->get_rpc_servers().get_server(host).register_method(
+        "history.branches",
+        [](ByteView) -> Result<Bytes> { return make_error("this node has no method"); });
+  }
+  cluster_->heal();
+  wait_for_convergence();
+  EXPECT_THAT(read_abandoned_writes(0),
+              testing::MatchesRegex("\\{\"position\":4,[^\n]*\n\\{\"position\":5,[^\n]*\n"));
+}
+
+TEST_P(LineageScenario, ReplicaWithoutALeaderInstallsNoCheckpointBeforeItHasSavedItsWrites) {
+  verifies_history_ = false;
+  options_.replica.wal.catch_up_bytes = 0;
+  start_with_learners(0);
+  get_replica(1).crash();
+  EXPECT_EQ(call_command(0, {"LEDGER.DEBIT", "old", "account", "3"}).status, "ok");
+  world_.run_for(300ms);
+  get_replica(2).stop_cleanly();
+  replace_disks({0});
+  get_replica(1).start();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  wait_for_new_log();
+  commit_credits(0, "account", 1000);
+  world_.run_for(300ms);
+  const ReplicaIndex leader = cluster_->find_leader()->get_index();
+  const RuleId cut = get_network().drop_datagrams(get_replica_mask(leader), get_replica_mask(2));
+  get_replica(2).start();
+  world_.run_for(3s);
+  get_network().remove_rule(cut);
+  wait_for_convergence();
+  EXPECT_THAT(read_abandoned_files(get_replica(2)), HasSubstr(R"(["LEDGER.DEBIT","old",)"));
 }
 
 TEST_P(LineageScenario, UnfinishedTakeoverDeposesNobody) {
