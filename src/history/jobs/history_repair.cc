@@ -30,6 +30,11 @@ bool reports_damage(const Result<HistoryPage>& page) {
   return is_lost(page) || (!page && indicates_absent_entry(page.get_error()));
 }
 
+// Whether a replica with `options` keeps no more than one with `retention_bytes`.
+bool is_within_limit(const HistoryOptions& options, uint64_t retention_bytes) {
+  return options.retention_bytes > 0 && options.retention_bytes <= retention_bytes;
+}
+
 Error make_lost_error(Position position) {
   return {fmt::format("no replica has an intact copy of position {}", position), ENODATA};
 }
@@ -339,9 +344,8 @@ Result<bool> HistoryRepair::discard_range(PositionRange range, const HistoryPage
                                           TaskRunner& runner) {
   // The segments before `range` are deleted with it, and may be the last copy. So this replica's
   // own limit must be at most that of the peers, which have trimmed later entries than those.
-  const uint64_t limit = options_.retention_bytes;
   const bool is_within_peer_limit =
-      report.is_trimmed && limit > 0 && limit <= report.retention_bytes;
+      report.is_trimmed && is_within_limit(options_, report.retention_bytes);
   if (range.first != catalog_.get_summary().first_position && !is_within_peer_limit) return false;
   Position end = report.is_trimmed ? range.last + 1 : range.first;
   std::optional<Position> dropped_position;
@@ -455,22 +459,45 @@ bool HistoryRepair::is_member_history_proven(ReplicaIndex member, Position posit
   return has_hashes(page) && own_page && page->request_hashes == own_page->request_hashes;
 }
 
+bool HistoryRepair::has_proven_entries(ReplicaIndex member, const HistoryReadRequest& request,
+                                       const Result<HistoryPage>& page) {
+  // A member has copied, and not executed, the entries that an earlier release left unhashed.
+  return has_entries(page) &&
+         (page->request_hashes.empty() ||
+          is_member_history_proven(member, request.from + page->entry_count - 1));
+}
+
+Result<HistoryPage> HistoryRepair::read_trimmed_from_other_members(HistoryReadRequest request,
+                                                                   HistoryPage report) {
+  request.needs_hashes = true;
+  bool has_all_answers = true;
+  for (const ReplicaIndex member : peers_.list_other_members()) {
+    if ((silent_mask_ >> member & 1) != 0) continue;
+    Result<HistoryPage> page = read_history_from_replica(client_, member, request);
+    if (has_proven_entries(member, request, page)) return page;
+    if (page && page->is_trimmed) {
+      report.oldest_position = std::min(report.oldest_position, page->oldest_position);
+    } else if (reports_damage(page)) {
+      report.oldest_position = find_gap_end({request.from, report.oldest_position - 1}, {member});
+    } else if (!page || page->entry_count > 0) {
+      has_all_answers = false;
+    }
+  }
+  // Peers without a limit have trimmed only what a restore or an earlier limit has left out.
+  if (has_all_answers || report.retention_bytes == 0 || checker_ != nullptr) return report;
+  return make_lost_error(request.from);
+}
+
 std::optional<HistoryPage> HistoryRepair::read_from_other_members(HistoryReadRequest request) {
   request.needs_hashes = true;
   std::optional<HistoryPage> trimmed;
   for (const ReplicaIndex member : peers_.list_other_members()) {
     if ((silent_mask_ >> member & 1) != 0) continue;
     Result<HistoryPage> page = read_history_from_replica(client_, member, request);
-    // A member has copied, and not executed, the entries that an earlier release left unhashed.
-    if (has_entries(page) &&
-        (page->request_hashes.empty() ||
-         is_member_history_proven(member, request.from + page->entry_count - 1))) {
-      return *std::move(page);
-    }
+    if (has_proven_entries(member, request, page)) return *std::move(page);
     // A member's smaller limit must not turn the peers' loss into a trim.
-    const uint64_t limit = options_.retention_bytes;
     if (page && page->is_trimmed &&
-        (page->retention_bytes == 0 || (limit > 0 && limit <= page->retention_bytes)) &&
+        (page->retention_bytes == 0 || is_within_limit(options_, page->retention_bytes)) &&
         (!trimmed || page->oldest_position < trimmed->oldest_position)) {
       trimmed = *std::move(page);
     }
@@ -491,9 +518,8 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
   const uint64_t silent_mask = silent_mask_ | unresponsive_mask;
   const std::vector<ReplicaIndex> peers = order_peers(silent_mask);
   for (const ReplicaIndex peer : peers) {
-    const uint64_t limit = options_.retention_bytes;
     const bool is_silent = (silent_mask >> peer & 1) != 0;
-    if (is_silent && !oldest_positions.empty() && limit > 0 && limit <= retention_bytes) break;
+    if (is_silent && !oldest_positions.empty() && is_within_limit(options_, retention_bytes)) break;
     auto page = read_history_from_replica(client_, peer, request);
     if (!page && page.get_error().error_number == ETIMEDOUT) {
       timed_out_mask_ |= uint64_t{1} << peer;
@@ -526,10 +552,13 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
     *gap_peers = std::move(lacking_peers);
   if (trimmed_count > 0 &&
       (options_.retention_bytes > 0 || 2 * trimmed_count >= peers.size() || has_all_answers)) {
-    return HistoryPage{.is_trimmed = true,
+    HistoryPage report{.is_trimmed = true,
                        .oldest_position = std::ranges::min(oldest_positions),
                        .dropped_position = dropped_position,
                        .retention_bytes = retention_bytes};
+    const bool is_archived = checker_ != nullptr && request.from > dropped_position;
+    if (is_archived || is_within_limit(options_, retention_bytes)) return report;
+    return read_trimmed_from_other_members(request, std::move(report));
   }
   const bool is_lost_on_peers = peers.empty() || (damaged_count > 0 && has_all_answers);
   if (auto page = is_lacking ? read_from_other_members(request) : std::nullopt;

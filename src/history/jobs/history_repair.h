@@ -94,6 +94,14 @@ class HistoryRepair {
   Position skip_lost_positions(PositionRange range);
   // Returns a page with entries, else a trimmed one that this replica may follow, else nothing.
   std::optional<HistoryPage> read_from_other_members(HistoryReadRequest request);
+  // Whether `page` from `member` has entries that this replica may copy.
+  bool has_proven_entries(ReplicaIndex member, const HistoryReadRequest& request,
+                          const Result<HistoryPage>& page);
+  // For a position that the peers have trimmed, as their `report` says, under a lower limit than
+  // this replica's. Returns another member's entries, or `report` up to the first position that one
+  // has. Fails with ENODATA while a member that may have a higher limit too does not answer.
+  Result<HistoryPage> read_trimmed_from_other_members(HistoryReadRequest request,
+                                                      HistoryPage report);
   // No majority checks the execution of such a member. Returns whether it has this replica's
   // request hash at or after `position`, which covers the commands and replies through `position`.
   bool is_member_history_proven(ReplicaIndex member, Position position);

@@ -363,6 +363,37 @@ TEST_F(LearnerCopyTest, LaterHashProvesALearnerThatLacksTheEndOfTheGap) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {900}}));
 }
 
+// The voter, replica 1, has a retention limit. Its learners have none, and replica 0 is replaced.
+class UnlimitedLearnerTest : public LastCopyTest {
+ protected:
+  void SetUp() override {
+    archive_store = nullptr;
+    // The only peer of a replica with index 0 of 2 is replica 1.
+    replicas[0].peer_list.emplace(0, 2).set_other_members(0b100);
+    options.retention_bytes = kLimitBytes;
+    ASSERT_TRUE(open_replica(1) && commit_through(1, 2000) && wait_for_trim(1, 1000));
+    options.retention_bytes = 0;
+    replicas[2].peer_list.emplace(0, 1);
+  }
+};
+
+TEST_F(UnlimitedLearnerTest, ReplacedDiskCopiesWhatOnlyAnotherLearnerKeeps) {
+  ASSERT_TRUE(open_restored(2, 300) && commit_through(2, 2000));
+  ASSERT_TRUE(open_without_history(0, 2000) && wait_for_repair(0));
+  expect_trimmed_before(0, {1}, {301});
+  EXPECT_TRUE(check_entries(get_source(0), {{301}, {2000}}));
+}
+
+TEST_F(UnlimitedLearnerTest, UnreachableLearnerDelaysTheTrimButNotTheReadiness) {
+  ASSERT_TRUE(open_without_history(0, 2000));
+  run_for(200ms);
+  const History& history = *replicas[0].history;
+  EXPECT_EQ(history.get_missing_count(), history.get_lost_count());
+  EXPECT_THAT(history.list_possible_holders(), testing::ElementsAre(kFirstSlotIndex + 2));
+  ASSERT_TRUE(open_replica(2) && commit_through(2, 2000) && wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
+}
+
 // Only replica 0 has the history, which begins at position 1001.
 class SingleHolderTest : public LastCopyTest {
  protected:
