@@ -146,7 +146,7 @@ class ExpirySession {
       CIDREL_RETURN_IF_ERROR(repeat_survey());
     std::vector<Error> errors;
     for (; !survey_.clients.empty(); survey_.clients.erase(survey_.clients.begin())) {
-      CIDREL_ASSIGN_OR_RETURN(const uint64_t tick, ticks_.read_tick(survey_.clock_correction));
+      CIDREL_ASSIGN_OR_RETURN(const uint64_t tick, ticks_.read_tick(clock_correction_));
       const Status status = expirer_.run_round(survey_.clients.front(), timeout_, tick, next_count);
       if (status) {
         timeout_ = kFirstTimeout;
@@ -164,6 +164,8 @@ class ExpirySession {
     CIDREL_ASSIGN_OR_RETURN(survey_, survey_proxies(arguments_.client, cluster_id_));
     const MonotonicTime now = read_monotonic_time();
     if (now >= next_survey_time_) expirer_.retry_stuck_holds();
+    // If only proxies without a clock answer, the last measurement remains the best one.
+    if (survey_.clock_count > 0) clock_correction_ = survey_.clock_correction;
     const size_t contradiction_count = survey_.contradictions.size();
     const bool is_undecided = contradiction_count > 0 && !survey_.is_clock_confirmed();
     next_survey_time_ = now + (is_undecided ? kUndecidedSurveyInterval : kSurveyInterval);
@@ -172,7 +174,7 @@ class ExpirySession {
     const bool is_refuted = arguments_.exits_when_idle
                                 ? contradiction_count >= survey_.count_agreeing_proxies()
                                 : 2 * contradiction_count > survey_.listed_count;
-    if (was_clock_confirmed_ || !is_refuted) return {};
+    if (was_clock_confirmed_ || contradiction_count == 0 || !is_refuted) return {};
     return Error{survey_.describe_contradictions(), kWrongClockErrorNumber};
   }
 
@@ -187,6 +189,7 @@ class ExpirySession {
   bool was_clock_confirmed_ = false;
   std::string cluster_id_;
   ProxySurvey survey_;
+  Duration clock_correction_{};
   MonotonicTime next_survey_time_;
   Duration timeout_ = kFirstTimeout;
   TickSource ticks_;

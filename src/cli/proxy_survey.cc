@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <optional>
 #include <span>
 
 #include "check/resp.h"
@@ -20,14 +21,14 @@ struct ClockOffset {
   Duration maximum{};
 };
 
-// A proxy of release 0.4.0 or an earlier one reports no time, and has the offset 0.
-Result<ClockOffset> measure_clock_offset(bench::BlockingClient& client) {
+// Returns nothing for a proxy of release 0.4.0 or an earlier one, which reports no time.
+Result<std::optional<ClockOffset>> measure_clock_offset(bench::BlockingClient& client) {
   constexpr ByteView kField = "\nserver_time_usec:";
   const Duration start_time = read_wall_time();
   CIDREL_ASSIGN_OR_RETURN(const ByteView reply,
                           call_proxy(client, check::encode_command({"INFO"}), 1, kSurveyTimeout));
   const size_t field_offset = reply.find(kField);
-  if (field_offset == ByteView::npos) return ClockOffset{};
+  if (field_offset == ByteView::npos) return std::nullopt;
   int64_t time_us = 0;
   std::from_chars(reply.data() + field_offset + kField.size(), reply.end(), time_us);
   return ClockOffset{time_us * 1us - read_wall_time(), time_us * 1us - start_time};
@@ -80,14 +81,17 @@ Result<ProxySurvey> survey_proxies(const bench::ClientOptions& options, std::str
   for (const bench::ServerName& name : *names) {
     credentials->cluster_id = cluster_id;
     Result<bench::BlockingClient> client = create_client(*credentials, name);
-    const Result<ClockOffset> offset =
+    const Result<std::optional<ClockOffset>> measurement =
         client ? measure_clock_offset(*client) : Error{client.get_error().message};
-    if (!offset) {
-      errors.push_back(offset.get_error());
+    if (!measurement) {
+      errors.push_back(measurement.get_error());
       continue;
     }
     cluster_id = client->get_endpoints().cluster_id;
     survey.clients.push_back(*std::move(client));
+    const std::optional<ClockOffset>& offset = *measurement;
+    if (!offset) continue;
+    ++survey.clock_count;
     min_offset = std::min(min_offset, offset->maximum);
     if (offset->maximum >= -kMaxClockDifference && offset->minimum <= kMaxClockDifference) {
       survey.clock_correction = std::min(survey.clock_correction, offset->maximum);

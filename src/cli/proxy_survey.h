@@ -14,13 +14,14 @@ inline constexpr int kRefusalErrorNumber = EACCES;
 struct ProxySurvey {
   std::vector<bench::BlockingClient> clients;  // Connected; never empty.
   size_t listed_count = 0;                     // Of all proxies, with those that do not answer.
+  size_t clock_count = 0;                      // Of the `clients` whose proxy reports its time.
   // One text for each proxy whose wall clock is far from the local one.
   std::vector<std::string> contradictions;
   // At most 0. The local wall time plus this is not known to be ahead of any proxy's. Those that
   // contradict it do not count if is_clock_confirmed().
   Duration clock_correction{};
 
-  size_t count_agreeing_proxies() const { return clients.size() - contradictions.size(); }
+  size_t count_agreeing_proxies() const { return clock_count - contradictions.size(); }
   bool is_clock_confirmed() const { return 2 * count_agreeing_proxies() > listed_count; }
   std::string describe_contradictions() const;
 };

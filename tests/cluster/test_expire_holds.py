@@ -2,8 +2,11 @@
 
 import contextlib
 import os
+import select
 import socket
+import socketserver
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -42,11 +45,41 @@ def start_expiry(*arguments):
             process.kill()
 
 
-def run_with_clock_offset(cluster, offset):
+def run_with_clock_offset(cluster, offset, *arguments):
     library_path = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
     return run_command(BINARY, "expire-holds", "--once", format_address(cluster.get_client_port()),
-                       check=False, env={**os.environ, "LD_PRELOAD": str(library_path),
-                                         "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+                       *arguments, check=False,
+                       env={**os.environ, "LD_PRELOAD": str(library_path), "FAKETIME": offset,
+                            "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+
+
+@contextlib.contextmanager
+def relay_without_clock(cluster):
+    """Yields the port of a relay that hides the proxy's time, like a proxy of release 0.4.0."""
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection(("127.0.0.1", cluster.get_client_port())) as proxy:
+                destinations = {proxy: self.request, self.request: proxy}
+                while data := (source := select.select(destinations, [], [])[0][0]).recv(65536):
+                    destinations[source].sendall(data.replace(b"server_time", b"hidden_time"))
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield server.server_address[1]
+        finally:
+            server.shutdown()
+
+
+def test_proxies_without_a_clock_do_not_vote(cluster):
+    client = cluster.connect_client()
+    open_hold(client, "due")
+    open_hold(client, "fresh", int(time.time()) + 86400)
+    with relay_without_clock(cluster) as first_port, relay_without_clock(cluster) as second_port:
+        addresses = [format_address(first_port), format_address(second_port)]
+        assert run_with_clock_offset(cluster, "+2d", *addresses).returncode == 3
+        run_command(BINARY, "expire-holds", "--once", *addresses)
+    assert is_open(client, "fresh") and not is_open(client, "due")
 
 
 def test_clock_that_the_proxies_contradict_releases_nothing(cluster):
