@@ -2,8 +2,11 @@
 
 #include <thread>
 
+#include "base/logging.h"
 #include "clock/software_clock.h"
 #include "config/member_config.h"
+#include "disk/block_file.h"
+#include "disk/file_util.h"
 #include "disk/posix_file_system.h"
 #include "node/membership_discovery.h"
 #include "node/membership_file.h"
@@ -14,6 +17,14 @@ namespace cidrel {
 namespace {
 
 constexpr Duration kPeerQueryInterval = 100ms;
+constexpr BlockFormat kVersionsFormat{"versions", 1};
+constexpr std::string_view kVersionsFileName = "membership.versions";
+
+Versions read_founding_versions(FileSystem& file_system, const std::string& directory) {
+  const Result<Bytes> encoded =
+      read_metadata_file(file_system, join_path(directory, kVersionsFileName), kVersionsFormat);
+  return encoded ? decode_value<Versions>(*encoded).value_or(Versions()) : Versions();
+}
 
 // Whether the directory's identity and its BootstrapRecord admit those founders.
 bool admits_founders(FileSystem& file_system, const NodeConfig& node,
@@ -56,6 +67,7 @@ Result<std::optional<Membership>> load_directory_membership(const Config& config
     return stored;
   }
   Membership assumed = stored.value_or(Membership());
+  if (!stored) assumed.versions = read_founding_versions(*file_system, node.data_directory);
   assumed.voters = make_founding_membership(config, identity->replica_count).voters;
   if (admits_founders(*file_system, node, *identity, assumed, state_machine))
     return stored && !begins_with_voters(config, *stored) ? *stored : assumed;
@@ -67,6 +79,19 @@ Result<std::optional<Membership>> load_directory_membership(const Config& config
   CIDREL_ASSIGN_OR_RETURN(const auto file_names, file_system->list_directory(node.data_directory));
   const bool is_damaged = !stored && std::ranges::count(file_names, kMembershipFileName) > 0;
   return is_damaged && !answer ? Membership() : assumed;
+}
+
+void record_founding_versions(const std::string& directory, const Membership& membership) {
+  const auto file_system = create_posix_file_system();
+  if (membership.get_generation() > 0 ||
+      membership.versions == read_founding_versions(*file_system, directory)) {
+    return;
+  }
+  // A replica with a full disk must still serve. Its next start tries again.
+  const Status status = write_metadata_file(*file_system, join_path(directory, kVersionsFileName),
+                                            kVersionsFormat, encode_values(membership.versions));
+  if (!status)
+    log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
 }
 
 Status reassign_directory(const std::string& directory, const Membership& membership) {

@@ -21,6 +21,10 @@ Result<std::optional<Membership>> load_directory_membership(const Config& config
                                                             const StateMachine& state_machine,
                                                             Duration timeout);
 
+// In generation 0, no log entry has the versions. So a second file keeps them, which
+// load_directory_membership() uses if the Membership is damaged or missing.
+void record_founding_versions(const std::string& directory, const Membership& membership);
+
 // Makes the next start take its slot from `membership`. See GenerationManager::get_correction().
 Status reassign_directory(const std::string& directory, const Membership& membership);
 

@@ -363,6 +363,10 @@ Result<bool> run_replica(const Config& config, const std::string& name,
 
   CIDREL_ASSIGN_OR_RETURN(const auto execution_thread,
                           ExecutionThread::create(config.network.poll_mode));
+  const auto publish_membership = [&](const Membership& next) {
+    runtime->set_membership(next);
+    record_founding_versions(directory, next);
+  };
   const ReplicaNodeEnvironment environment{
       .storage = {.file_system = *file_system,
                   .runner_factory = execution_thread->get_runner_factory(),
@@ -380,12 +384,12 @@ Result<bool> run_replica(const Config& config, const std::string& name,
       .wake_owner = [&loop] { loop.wake(); },
       .wake_execution =
           std::bind_front(&ExecutionThread::announce_requests, execution_thread.get()),
-      .member = {name, membership, get_supported_versions(state_machine),
-                 std::bind_front(&NodeRuntime::set_membership, runtime.get()),
+      .member = {name, membership, get_supported_versions(state_machine), publish_membership,
                  list_unknown_replicas(config, membership)}};
   CIDREL_ASSIGN_OR_RETURN(const auto node, ReplicaNode::open(environment, options, [&] {
                             return runtime->read_clock();
                           }));
+  record_founding_versions(directory, runtime->get_membership());
   // Opening has compared the settings with those of any checkpoint.
   if (node->get_status().last_index != LogIndex{} &&
       !node->get_application().get_checkpoint_store().pin_published()) {

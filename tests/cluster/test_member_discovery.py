@@ -56,6 +56,12 @@ def get_membership_path(cluster, name):
     return cluster.get_data_directory(name) / "membership"
 
 
+def remove_stored_versions(cluster, name):
+    """Leaves the directory like one that release 0.4.0 has replaced."""
+    get_membership_path(cluster, name).unlink()
+    get_membership_path(cluster, name).with_suffix(".versions").unlink()
+
+
 def test_discovery_does_not_cross_an_injected_partition(start_cluster):
     cluster = start_with_learners(start_cluster, 2)
     others = [name for name in cluster.list_node_names() if name != "proxy-1"]
@@ -89,9 +95,21 @@ def test_directories_without_a_membership_take_the_versions_from_the_log(start_c
     send_credits(cluster, 2, 1 + later_write_count)
     cluster.stop()
     for name in list_names(0, 1, 2):
-        get_membership_path(cluster, name).unlink()
+        remove_stored_versions(cluster, name)
     cluster.start()
     assert cluster.connect_client().execute_command(*EXPIRING_HOLD) == reply
+
+
+def test_versions_outlast_the_damage_of_every_membership(start_cluster):
+    cluster = start_with_learners(start_cluster, 0)
+    cluster.wait_until_ready()
+    versions = read_versions(cluster)
+    cluster.stop()
+    for name in list_names(0, 1, 2):
+        get_membership_path(cluster, name).write_bytes(b"damaged")
+    cluster.start()
+    cluster.wait_until_ready()
+    assert read_versions(cluster) == versions
 
 
 def test_founder_that_missed_the_removal_of_another_one_starts(start_cluster):
@@ -242,6 +260,7 @@ def test_proxy_supplies_the_versions_of_a_sole_voter_with_a_damaged_membership(s
     versions = read_versions(cluster)
     cluster.stop_node("replica-0")
     flip_bit(get_membership_path(cluster, "replica-0"), 20)
+    flip_bit(get_membership_path(cluster, "replica-0").with_suffix(".versions"), 20)
     cluster.start_node("replica-0")
     cluster.get_node_status("replica-0")
     wait_until(lambda: read_versions(cluster) == versions)
