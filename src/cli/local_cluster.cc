@@ -244,9 +244,17 @@ Status start_nodes_until_serving(const Config& config) {
 
 Result<Config> start_local_cluster(const LocalClusterOptions& options) {
   const bool is_new = !is_present(get_config_path(options.directory));
+  const Result<Config> previous = load_config(get_config_path(options.directory));
   CIDREL_ASSIGN_OR_RETURN(Config config, open_cluster(options));
   const Status status = start_nodes_until_serving(omit_nonmembers(config));
   if (status) return config;
+  // Only a node's stored data may contradict a setting. No node ran before the settings changed.
+  if (status.get_error().error_number == ECHILD && previous &&
+      format_config(*previous) != format_config(config)) {
+    CIDREL_RETURN_IF_ERROR(stop_local_cluster(options.directory));
+    CIDREL_RETURN_IF_ERROR(save_config(*previous));
+    return make_error("the new settings were not kept, because {}", status.get_error().message);
+  }
   // An existing cluster's nodes stay up: they may serve, and `accept-loss` needs them.
   if (is_new) CIDREL_RETURN_IF_ERROR(stop_local_cluster(options.directory));
   return status.get_error();

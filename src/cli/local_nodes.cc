@@ -49,8 +49,9 @@ Status NodeLauncher::ensure_running(const NodeConfig& node) {
   const auto [entry, is_first_start] =
       log_offset_by_name_.emplace(node.name, get_log_size(log_path));
   if (!is_first_start) {
-    return make_error("{} exited; its log {} ends with:\n{}", node.name, log_path.string(),
-                      read_log_excerpt(log_path, entry->second));
+    return Error{fmt::format("{} exited; its log {} ends with:\n{}", node.name, log_path.string(),
+                             read_log_excerpt(log_path, entry->second)),
+                 ECHILD};
   }
   std::error_code ignored;  // spawn() reports a missing directory.
   fs::create_directories(log_path.parent_path(), ignored);

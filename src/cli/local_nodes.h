@@ -23,7 +23,8 @@ class NodeLauncher {
   // `config` must outlive the launcher.
   explicit NodeLauncher(const Config& config) : config_(config) {}
 
-  // Starts `node` if it is down. If this launcher has started it before, fails with its output.
+  // Starts `node` if it is down. If this launcher has started it before, fails with ECHILD and its
+  // output.
   Status ensure_running(const NodeConfig& node);
 
  private:

@@ -246,6 +246,19 @@ def test_unusable_setting_is_not_saved(start_cluster, setting):
 
 
 @pytest.mark.release_only
+def test_setting_that_the_stored_data_contradicts_is_not_kept(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    cluster.stop()
+    key_path = cluster.directory / "secrets/other.key"
+    key_path.touch(mode=0o600)
+    key_path.write_text("a" * len(key_path.with_name("request-id.key").read_text().strip()))
+    result = cluster.start("--set", f"secrets.request_id_key_file={key_path}", check=False)
+    assert result.returncode == 1 and "founded with other settings" in result.stderr
+    cluster.start()
+    assert cluster.connect_client().execute_command("LOG.TAIL") == 0
+
+
+@pytest.mark.release_only
 def test_start_reports_running_replicas_that_reject_its_key(start_cluster):
     cluster = start_cluster("--replicas", 1, "--proxies", 1)
     key_path = cluster.directory / "secrets/cluster.keys"
