@@ -13,6 +13,8 @@ struct AuditEvent {
   std::string address;
   std::string action;
   std::string detail = {};  // Without any secret, request ID or payload.
+  // The sink returns only once the event is written, or after a short timeout.
+  bool is_awaited = false;
 };
 
 // Any thread may call it.

@@ -153,14 +153,17 @@ Status run_backup(const BackupArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const auto lock,
                           create_output_directory(*file_system, arguments.directory));
   CIDREL_RETURN_IF_ERROR(write_text_file(get_backup_key_path(arguments.directory), key_text, 0600));
+  // Any source may be read, also by a backup that fails.
+  std::vector<NodeConfig> sources(request.sources.size());
+  std::ranges::transform(request.sources, sources.begin(),
+                         [&](ReplicaIndex source) { return source_config.replicas[source]; });
+  std::ignore = client->call_all(sources, "backup", nlohmann::json::object(), 1s);
   ConfiguredReplicas all_replicas(source_config, client->get_rpc_client());
   // After an accept-loss the backup fails, instead of continuing with another log.
   LogRpcClient replicas(all_replicas);
   replicas.set_log_id({request.log_id});
   CIDREL_ASSIGN_OR_RETURN(const BackupDescription backup,
                           create_backup(*file_system, replicas, request));
-  std::ignore = client->call(source_config.replicas[request.sources.front()], "backup",
-                             nlohmann::json::object(), 1s);
   fmt::print("backed up through position {}, with the log from position {}, to {}\n",
              backup.history.last, backup.history.first, arguments.directory);
   return {};

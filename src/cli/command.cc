@@ -117,7 +117,9 @@ static int report_status(Status status) {
   if (status && is_output_written) return 0;
   if (status) status = make_system_error(errno, "cannot write to standard output");
   std::fputs(fmt::format("error: {}\n", status.get_error().message).c_str(), stderr);
-  return 1;
+  // No restart helps a removed member; see describe_removed_member().
+  constexpr int kRemovedMemberExitStatus = 4;
+  return status.get_error().error_number == EIDRM ? kRemovedMemberExitStatus : 1;
 }
 
 int run_cli(int argc, char** argv, const StateMachine& state_machine) {

@@ -4,6 +4,7 @@
 #include "config/config.h"
 #include "disk/posix_file_system.h"
 #include "history/history_tools.h"
+#include "node/admin_client.h"
 #include "os/entropy.h"
 
 namespace cidrel {
@@ -43,6 +44,7 @@ Status run_declare_archive(const DeclareArchiveArguments& arguments) {
       parse_range(is_own ? "--own" : "--absent",
                   arguments.own_range.value_or(arguments.absent_range.value_or(""))));
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   const auto file_system = create_posix_file_system();
   CIDREL_ASSIGN_OR_RETURN(
       const uint64_t log_id,
@@ -50,8 +52,12 @@ Status run_declare_archive(const DeclareArchiveArguments& arguments) {
                              arguments.log_id,
                              is_own ? ForkKind::kOwnRange : ForkKind::kAbsentRange, range,
                              fmt::format("declare-{}", generate_random_integer())));
-  fmt::print("declared the positions {} to {} of the archived log {:016x} as {}\n", range.first,
-             range.last, log_id, is_own ? "its own" : "intentionally absent");
+  const std::string declaration =
+      fmt::format("declared the positions {} to {} of the archived log {:016x} as {}", range.first,
+                  range.last, log_id, is_own ? "its own" : "intentionally absent");
+  fmt::print("{}\n", declaration);
+  // For the audit log. A restore may need the declaration after all replicas are lost.
+  std::ignore = client->call_all(config.replicas, "declare_archive", {{"detail", declaration}}, 1s);
   return {};
 }
 

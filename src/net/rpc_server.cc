@@ -77,7 +77,8 @@ class RpcServer::Implementation {
 
   void set_caller_check(CallerCheck check) { check_caller_ = std::move(check); }
 
-  void set_audit_actions(AuditActionLookup get_action) {
+  void set_audit_actions(AuditActionLookup get_action, AuditDetailLookup describe_request) {
+    describe_audited_request_ = std::move(describe_request);
     get_audit_action_ = std::move(get_action);
   }
 
@@ -206,22 +207,39 @@ class RpcServer::Implementation {
                                            run_handler(entry->second.handler, method, request.body),
                                            asio::use_awaitable);
       }
-      if (is_started_) audit_call(channel, method, response);
+      std::optional<AuditEvent> event;
+      if (is_started_) event = make_audit_event(channel, method, request.body, response);
+      if (event) {
+        co_await asio::co_spawn(admin_pool_.get_context(), write_audit_event(*event),
+                                asio::use_awaitable);
+      }
       co_await channel.write_response(response);
     }
   }
 
-  void audit_call(RpcChannel& channel, const std::string& method, const Result<Bytes>& response) {
+  std::optional<AuditEvent> make_audit_event(RpcChannel& channel, const std::string& method,
+                                             ByteView request, const Result<Bytes>& response) {
     const auto entry = methods_.find(method);
-    if (!get_audit_action_ || entry == methods_.end()) return;
+    if (!get_audit_action_ || entry == methods_.end()) return std::nullopt;
     const std::string_view action = get_audit_action_(method, entry->second.is_administrative);
-    if (action.empty()) return;
+    if (action.empty()) return std::nullopt;
     boost::system::error_code ignored_error;
     const tcp::endpoint peer = channel.get_socket().remote_endpoint(ignored_error);
-    log_audit_event({"audit_admin_call", response ? "ok" : "failed",
-                     channel.get_key_scope() == KeyScope::kProxy ? "proxy-key" : "cluster-key",
-                     peer.address().to_string(), std::string(action),
-                     response ? "" : response.get_error().message});
+    std::string detail = describe_audited_request_(method, request);
+    if (!response) detail += (detail.empty() ? "" : "; ") + response.get_error().message;
+    return AuditEvent{"audit_admin_call",
+                      response ? "ok" : "failed",
+                      channel.get_key_scope() == KeyScope::kProxy ? "proxy-key" : "cluster-key",
+                      peer.address().to_string(),
+                      std::string(action),
+                      std::move(detail)};
+  }
+
+  // Blocks, so it must not run on the I/O thread.
+  static asio::awaitable<void> write_audit_event(AuditEvent& event) {
+    event.is_awaited = true;
+    log_audit_event(std::move(event));
+    co_return;
   }
 
   asio::awaitable<void> serve_bulk_call(RpcChannel& channel, const RpcHandler& handler,
@@ -233,7 +251,8 @@ class RpcServer::Implementation {
     try {
       const Result<Bytes> response = co_await asio::co_spawn(
           worker->pool.get_context(), run_handler(handler, method, request), asio::use_awaitable);
-      audit_call(channel, method, response);
+      if (auto event = make_audit_event(channel, method, request, response))
+        log_audit_event(*std::move(event));
       worker->writing_channel = &channel;
       worker->progress_time = worker->write_start_time = read_monotonic_time();
       co_await channel.write_response(response);
@@ -266,6 +285,7 @@ class RpcServer::Implementation {
   std::map<std::string, Method> methods_;  // Constant once `is_started_` is set.
   CallerCheck check_caller_ = [](std::string_view, KeyScope, ByteView) { return Status(); };
   AuditActionLookup get_audit_action_;
+  AuditDetailLookup describe_audited_request_;
   std::atomic<bool> is_started_ = false;
   bool is_accepting_ = false;
   std::string refusal_reason_;
@@ -304,8 +324,9 @@ void RpcServer::register_method(std::string_view method, RpcHandler handler) {
   implementation_->add_method(method, std::move(handler), false);
 }
 
-void RpcServer::set_audit_actions(AuditActionLookup get_action) {
-  implementation_->set_audit_actions(std::move(get_action));
+void RpcServer::set_audit_actions(AuditActionLookup get_action,
+                                  AuditDetailLookup describe_request) {
+  implementation_->set_audit_actions(std::move(get_action), std::move(describe_request));
 }
 
 void RpcServer::register_admin_method(std::string_view method, RpcHandler handler) {

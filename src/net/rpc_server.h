@@ -38,7 +38,10 @@ class RpcServer final : public RpcRegistry {
   // calls.
   using AuditActionLookup =
       std::function<std::string_view(std::string_view method, bool is_administrative)>;
-  void set_audit_actions(AuditActionLookup get_action);
+  // `describe_request` adds a detail to the event. An administrative call is answered after its
+  // event has been written.
+  using AuditDetailLookup = std::function<std::string(std::string_view method, ByteView request)>;
+  void set_audit_actions(AuditActionLookup get_action, AuditDetailLookup describe_request);
   // Before start(). `check` precedes each handler, and its Error refuses the call.
   using CallerCheck =
       std::function<Status(std::string_view method, KeyScope scope, ByteView caller_settings)>;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <tuple>
 
 #include "clock/software_clock.h"
 #include "node/json_text.h"
@@ -20,6 +21,7 @@ constexpr size_t kMaxQueuedEvents = 4096;
 constexpr size_t kMaxQueuedAuditEvents = 65536;
 constexpr Duration kDropReportInterval = 1s;
 constexpr Duration kFlushTimeout = 1s;
+constexpr Duration kAwaitedEventTimeout = 100ms;
 
 struct LogEvent {
   Duration wall_time;
@@ -35,8 +37,22 @@ struct AuditBudget {
   static constexpr Duration kInterval = 10ms;
   static constexpr int kBurstCount = 20'000;
 
-  MonotonicTime refill_time;  // When the whole burst is available again.
-  uint64_t drop_count = 0;
+  static constexpr size_t kMaxDropGroupCount = 100;  // For each report.
+
+  using DropGroup = std::tuple<std::string, std::string, std::string>;  // User, host and action.
+
+  MonotonicTime refill_time;                  // When the whole burst is available again.
+  std::map<DropGroup, uint64_t> drop_counts;  // The empty group has those beyond the limit.
+
+  void record_drop(AuditEvent event) {
+    // The addresses of clients have a port, and those of calls have none.
+    const size_t port_offset =
+        event.name == "audit_admin_call" ? event.address.size() : event.address.rfind(':');
+    DropGroup group(std::move(event.user), event.address.substr(0, port_offset),
+                    std::move(event.action));
+    if (drop_counts.size() >= kMaxDropGroupCount && !drop_counts.contains(group)) group = {};
+    ++drop_counts[group];
+  }
 
   bool admit_event(MonotonicTime now) {
     if (refill_time >= now + kBurstCount * kInterval) return false;
@@ -82,16 +98,21 @@ struct JsonLogWriter::Queue {
   size_t audit_event_count = 0;  // In `events`. They displace no other event.
   std::map<std::pair<std::string_view, std::string_view>, AuditBudget> audit_budgets;
   MonotonicTime drop_report_time = kNever;  // For `audit_budgets`.
+  uint64_t taken_batch_count = 0;
+  uint64_t written_batch_count = 0;
   bool is_closed = false;
   bool is_flushed = false;
 
   void report_dropped_audit_events() {
     drop_report_time = kNever;
     for (auto& [kind, budget] : audit_budgets) {
-      if (budget.drop_count == 0) continue;
-      events.push_back({read_wall_time(), LogLevel::kWarning, "audit_events_dropped",
-                        fmt::format("dropped {} events {} with outcome {}",
-                                    std::exchange(budget.drop_count, 0), kind.first, kind.second)});
+      for (const auto& [group, count] : std::exchange(budget.drop_counts, {})) {
+        const auto& [user, host, action] = group;
+        events.push_back(
+            {read_wall_time(), LogLevel::kWarning, "audit_events_dropped",
+             fmt::format("dropped {} events {} with outcome {}", count, kind.first, kind.second),
+             AuditEvent{kind.first, kind.second, user, host, action}});
+      }
     }
   }
 
@@ -108,9 +129,12 @@ struct JsonLogWriter::Queue {
         batch.push_back({read_wall_time(), LogLevel::kWarning, "log_events_dropped",
                          fmt::format("dropped {} events because the log is slow", count)});
       }
+      ++taken_batch_count;
       lock.unlock();
       for (const LogEvent& event : batch) write_text(descriptor, format_event(event, node_name));
       lock.lock();
+      ++written_batch_count;
+      condition.notify_all();
     }
     is_flushed = true;
     condition.notify_all();
@@ -151,11 +175,11 @@ LogSink JsonLogWriter::get_sink() const {
 AuditSink JsonLogWriter::get_audit_sink() const {
   return [queue = queue_](AuditEvent audit) {
     const MonotonicTime now = read_monotonic_time();
-    const std::lock_guard lock(queue->mutex);
+    std::unique_lock lock(queue->mutex);
     AuditBudget& budget = queue->audit_budgets[{audit.name, audit.outcome}];
     if (queue->is_closed || queue->audit_event_count == kMaxQueuedAuditEvents ||
         !budget.admit_event(now)) {
-      ++budget.drop_count;
+      budget.record_drop(std::move(audit));
       queue->drop_report_time = std::min(queue->drop_report_time, now + kDropReportInterval);
       return;
     }
@@ -164,9 +188,14 @@ AuditSink JsonLogWriter::get_audit_sink() const {
                    std::string(audit.name),
                    fmt::format("{}: {}{}{}", audit.action, audit.outcome,
                                audit.detail.empty() ? "" : "; ", audit.detail)};
+    const bool is_awaited = audit.is_awaited;
     event.audit = std::move(audit);
     queue->events.push_back(std::move(event));
     queue->condition.notify_all();
+    if (!is_awaited) return;
+    const uint64_t batch_number = queue->taken_batch_count + 1;
+    queue->condition.wait_for(lock, kAwaitedEventTimeout,
+                              [&] { return queue->written_batch_count >= batch_number; });
   };
 }
 

@@ -16,6 +16,7 @@
 #include "net/thread_task_runner.h"
 #include "node/admin_client.h"
 #include "node/agreement_gate.h"
+#include "node/audited_calls.h"
 #include "node/discovery_timer.h"
 #include "node/json_log_writer.h"
 #include "node/json_text.h"
@@ -82,14 +83,6 @@ Result<ClusterSettings> load_cluster_settings(const Config& config, std::string_
   return list_cluster_settings(definition);
 }
 
-// Every administrative method is audited, except those that only report.
-std::string_view get_audit_action(std::string_view method, bool is_administrative) {
-  if (method == "checkpoint.pin") return "copy_checkpoint";
-  const bool is_report = method == "status" || method == "metrics" || method.starts_with("get_") ||
-                         method == kOfferMembershipMethod;
-  return is_administrative && !is_report ? method : "";
-}
-
 }  // namespace
 
 class NodeRuntime::Implementation {
@@ -150,7 +143,7 @@ class NodeRuntime::Implementation {
                            kind_ == NodeKind::kProxy ? kMaxProxyHandshakeCount
                                                      : RpcServer::kMaxUnauthenticatedConnections);
     CIDREL_ASSIGN_OR_RETURN(rpc_server_, RpcServer::create(address, key_ring, max_handshake_count));
-    rpc_server_->set_audit_actions(get_audit_action);
+    rpc_server_->set_audit_actions(get_audit_action, describe_audited_request);
     rpc_server_->set_caller_check(std::bind_front(&Implementation::check_caller, this));
     rpc_server_->refuse_calls(fmt::format(
         "{} is starting as process {}{}", node_.name, getpid(),
@@ -532,8 +525,8 @@ class NodeRuntime::Implementation {
     register_json_method("reach_member", std::bind_front(&Implementation::reach_member, this));
     rpc_server_->register_admin_method(kOfferMembershipMethod,
                                        std::bind_front(&Implementation::receive_offer, this));
-    // Its only effect is the audit event.
-    register_json_method("backup", [](const json&) { return json::object(); });
+    for (const std::string_view method : kAuditOnlyMethods)
+      register_json_method(method, [](const json&) { return json::object(); });
     register_json_method("metrics", [this](const json&) -> Result<json> {
       CIDREL_ASSIGN_OR_RETURN(const MetricSnapshot snapshot, fetch_metrics(kAdminTimeout));
       return snapshot.convert_to_json();

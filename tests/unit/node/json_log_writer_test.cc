@@ -1,9 +1,11 @@
 #include "node/json_log_writer.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <nlohmann/json.hpp>
 
+#include "clock/software_clock.h"
 #include "os/descriptor.h"
 
 namespace cidrel {
@@ -77,6 +79,36 @@ TEST_F(JsonLogWriterTest, FloodOfAuditEventsIsCountedAndHidesNoOtherKind) {
   }
   EXPECT_GT(dropped_count, 0);
   EXPECT_EQ(counts["alice"], 1);
+}
+
+TEST_F(JsonLogWriterTest, FloodOfOneUserDoesNotHideTheLoginOfAnother) {
+  const AuditSink sink = writer_->get_audit_sink();
+  constexpr int kEventCount = 30'000;
+  for (int index = 0; index < kEventCount; ++index)
+    sink({"audit_login", "ok", "till", fmt::format("10.0.0.1:{}", index), "AUTH"});
+  for (int index = 0; index < 3; ++index) sink({"audit_login", "ok", "root", "10.0.0.2:9", "AUTH"});
+
+  std::map<std::pair<std::string, std::string>, int> counts;  // By user and host.
+  for (int total_count = 0; total_count < kEventCount + 3;) {
+    const nlohmann::json event = read_event();
+    const std::string message = event["message"];
+    const int count =
+        event["event"] == "audit_login" ? 1 : std::stoi(message.substr(strlen("dropped ")));
+    const std::string address = event.value("address", "");
+    counts[{event.value("user", ""), address.substr(0, address.find(':'))}] += count;
+    total_count += count;
+  }
+  EXPECT_THAT(counts,
+              testing::ElementsAre(testing::Pair(testing::Pair("root", "10.0.0.2"), 3),
+                                   testing::Pair(testing::Pair("till", "10.0.0.1"), kEventCount)));
+}
+
+TEST_F(JsonLogWriterTest, AwaitedAuditEventIsWrittenOrHasTimedOut) {
+  const MonotonicTime start_time = read_monotonic_time();
+  writer_->get_audit_sink()({.name = "audit_admin_call", .outcome = "ok", .is_awaited = true});
+  pollfd readiness{read_end_.get(), POLLIN, 0};
+  EXPECT_TRUE(poll(&readiness, 1, 0) == 1 || read_monotonic_time() - start_time >= 100ms);
+  EXPECT_EQ(read_event()["event"], "audit_admin_call");
 }
 
 }  // namespace
