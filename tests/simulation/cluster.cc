@@ -7,14 +7,15 @@
 #include "check/resp.h"
 #include "history/object_store/object_store.h"
 #include "protocol/recovery/loss_acceptance.h"
+#include "simulation/feed_checker.h"
 #include "simulation/message_text.h"
 
 namespace cidrel::simulation {
 namespace {
 
-Result<Bytes> read_stored_entries(History& history) {
+Result<Bytes> read_stored_entries(History& history, Position start) {
   Bytes entries;
-  for (Position next{1}; next <= history.get_last_position();) {
+  for (Position next = start + 1; next <= history.get_last_position();) {
     CIDREL_ASSIGN_OR_RETURN(const HistoryPage page, history.read({.from = next}));
     if (page.entry_count == 0) return make_error("position {} is absent", next);
     entries += page.entries;
@@ -28,6 +29,8 @@ Result<Bytes> read_stored_entries(History& history) {
 Cluster::Cluster(World& world, const ClusterOptions& options) : world_(world), options_(options) {
   network_.set_conditions(options.network);
   environment_.membership = make_founders(options.replica_count);
+  environment_.highest_versions = options.versions;
+  environment_.checks_execution_version = options.checks_execution_version;
   for (ReplicaIndex index = 0; index < options.replica_count + options.spare_replica_count;
        ++index) {
     const std::shared_ptr<ObjectStore> archive_store =
@@ -111,6 +114,16 @@ void Cluster::exclude_attempts(size_t first_index, size_t end_index) {
   for (size_t index = first_index; index < end_index; ++index) history_[index].is_excluded = true;
 }
 
+bool Cluster::is_error_expected(const Attempt& attempt) const {
+  if (attempt.reply.find("upgrade finalize") != Bytes::npos)
+    return std::max(attempt.execution_version, options_.versions.execution) <
+           kLedgerExecutionVersion;
+  check::RespReader reader(attempt.command);
+  reader.read_array_header();
+  return reader.read_bulk_string() == "LOG.READ" &&
+         std::stoull(Bytes(reader.read_bulk_string())) <= last_losable_position_.value;
+}
+
 void Cluster::erase_replies_after(MonotonicTime time) {
   for (Attempt& attempt : history_) {
     if (attempt.receive_time > time) attempt.reply.clear();
@@ -171,6 +184,7 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
 
 void Cluster::abandon_served_logs() {
   unrelated_log_ids_ = served_log_ids_;
+  environment_.abandoned_membership = environment_.membership;
   invariants_.emplace(world_);
 }
 
@@ -206,11 +220,15 @@ bool Cluster::is_converged() {
             ? status.state == ReplicaState::kNormal && status.view == expected.view
             : status.state == ReplicaState::kLearning && status.reason.empty() &&
                   replica.get_node()->get_replica().get_stored_log_id() == expected.lineage.id;
-    return has_role && status.commit_point == expected.last_index &&
+    if (!has_role) return false;
+    const History& history = replica.get_node()->get_history();
+    return status.commit_point == expected.last_index &&
            status.executed_index == expected.last_index &&
            replica.get_node()->get_application().get_commit_position() ==
                leader->get_node()->get_application().get_commit_position() &&
-           replica.get_node()->get_history().get_missing_count() == 0;
+           replica.get_membership().versions == leader->get_membership().versions &&
+           history.get_missing_count() ==
+               (last_losable_position_ > Position{} ? history.get_lost_count() : 0);
   };
   return std::ranges::all_of(replicas_, has_converged) &&
          std::ranges::all_of(proxies_, [&](const ProxyHost& proxy) {
@@ -223,14 +241,16 @@ bool Cluster::wait_for_convergence() {
   return require("convergence", world_.limit_test_rate([this] { return is_converged(); }));
 }
 
-Bytes Cluster::read_log() {
+Bytes Cluster::read_log(Position start, bool includes_times) {
   Bytes entries;
-  uint64_t entry_count = 0;
+  uint64_t entry_count = start.value;
   const MonotonicTime deadline = world_.get_time() + 20s;
   while (!world_.get_violation()) {
+    const std::string from = std::to_string(entry_count + 1);
     const Attempt& attempt =
         send_command(world_.get_random().draw_element(proxies_),
-                     check::encode_command({"LOG.READ", std::to_string(entry_count + 1), "10000"}));
+                     includes_times ? check::encode_command({"LOG.READ", from, "10000", "WITHTIME"})
+                                    : check::encode_command({"LOG.READ", from, "10000"}));
     if (!require("a reply to LOG.READ", [&] { return attempt.is_finished; })) break;
     const Bytes reply = attempt.reply;
     exclude_attempts(history_.size() - 1, history_.size());
@@ -247,13 +267,22 @@ Bytes Cluster::read_log() {
   return entries;
 }
 
+Position Cluster::find_last_lost_position() {
+  Position position = last_losable_position_;
+  while (position > Position{} && !find_leader()->get_node()->get_history().is_lost(position))
+    position = position - 1;
+  return position;
+}
+
 void Cluster::verify_history() {
   if (const auto& refusal = world_.get_log_refusal())
     return world_.report_violation("a proxy refused the log: {}", *refusal);
-  const Bytes entries = read_log();
+  const Position start = find_last_lost_position();
+  const Bytes entries = read_log(start, /*includes_times=*/true);
   if (world_.get_violation()) return;
   check::HistoryChecker checker(
-      {.allows_other_clients = history_.size() > 1 && history_.front().is_excluded,
+      {.start_position = start,
+       .allows_other_clients = history_.size() > 1 && history_.front().is_excluded,
        .dedup_retention_commands = options_.replica.storage.dedup_retention.window_commands});
   for (const Attempt& attempt : history_) {
     if (attempt.is_excluded) continue;
@@ -264,10 +293,12 @@ void Cluster::verify_history() {
   checker.add_log_entries(entries);
   const check::CheckReport report = checker.finish();
   if (report.violation_count > 0) world_.report_violation("history: {}", report.violations.front());
-  if (wait_for_convergence()) compare_replicas();
+  if (const auto violation = check_feed_replies(history_, entries))
+    world_.report_violation("feed: {}", *violation);
+  if (wait_for_convergence()) compare_replicas(start);
 }
 
-void Cluster::compare_replicas() {
+void Cluster::compare_replicas(Position start) {
   auto members = replicas_ | std::views::filter(std::bind_front(&Cluster::is_member, this));
   const StateSummary expected =
       members.front().get_node()->get_application().get_committed_summary();
@@ -283,7 +314,7 @@ void Cluster::compare_replicas() {
     // A read may be the first to find a flipped bit, which the replica must then repair.
     Result<Bytes> entries;
     for (int attempt_count = 0; attempt_count < 200 && replica.get_node(); ++attempt_count) {
-      entries = read_stored_entries(replica.get_node()->get_history());
+      entries = read_stored_entries(replica.get_node()->get_history(), start);
       if (entries) break;
       world_.run_for(50ms);
     }

@@ -12,6 +12,8 @@
 
 namespace cidrel::simulation {
 
+inline constexpr uint32_t kLedgerExecutionVersion = 2;  // It enables every command.
+
 struct ClusterOptions {
   uint32_t replica_count = 5;  // Of the founders.
   uint32_t proxy_count = 3;
@@ -21,6 +23,8 @@ struct ClusterOptions {
   bool has_archive = false;
   uint32_t spare_replica_count = 0;  // They wait until they are added.
   Versions versions;                 // That the replicas support at first.
+  // Otherwise the proxies accept every command, whatever the cluster's versions are.
+  bool checks_execution_version = false;
 };
 
 // The production replicas and proxies on simulated machines, and the record of what their clients
@@ -59,6 +63,10 @@ class Cluster {
   // Exempts attempts from the check, for a loss that the operator has accepted.
   // If the first is among them, the log may have entries that no attempt accounts for.
   void exclude_attempts(size_t first_index, size_t end_index);
+  // For an accepted loss from a disk with a history gap: entries through `position` may be lost.
+  void allow_lost_entries(Position position) { last_losable_position_ = position; }
+  // Whether the ERR in `attempt` is due to such an entry, or to an upgrade that is not finalized.
+  bool is_error_expected(const Attempt& attempt) const;
   // For a loss of the writes after `time`: the later replies become unknown outcomes.
   void erase_replies_after(MonotonicTime time);
 
@@ -86,12 +94,13 @@ class Cluster {
   // For a converged cluster. Reads the log through a proxy, checks the history against it, and
   // compares each replica's state and stored entries.
   void verify_history();
-  // Returns the entries from position 1 as LOG.READ encodes them.
-  Bytes read_log();
+  // Returns the entries after `start` as LOG.READ encodes them.
+  Bytes read_log(Position start = {}, bool includes_times = false);
 
  private:
   bool is_converged();
-  void compare_replicas();
+  Position find_last_lost_position();
+  void compare_replicas(Position start);
 
   World& world_;
   ClusterOptions options_;
@@ -107,6 +116,7 @@ class Cluster {
   std::set<LogId> served_log_ids_;
   std::set<LogId> unrelated_log_ids_;
   HostMask forked_replicas_ = 0;
+  Position last_losable_position_;
   uint64_t connection_count_ = 0;
 };
 

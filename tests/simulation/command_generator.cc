@@ -41,11 +41,24 @@ Bytes CommandGenerator::draw_hold_read() {
   return encode_command({"LEDGER.GETHOLD", draw_hold_id()});
 }
 
-Bytes CommandGenerator::draw_read() {
-  if (random_.draw_chance(mix_.log_read_probability)) {
-    const std::string from = std::to_string(draw_recent_index(writes_.size()) + 1);
-    return encode_command({"LOG.READ", from, std::to_string(random_.draw_between(1, 20))});
+Bytes CommandGenerator::draw_log_read() {
+  const size_t from = draw_recent_index(writes_.size()) + 1;
+  const uint64_t count = random_.draw_between(1, 20);
+  std::vector<std::string> words = {"LOG.READ", std::to_string(from), std::to_string(count)};
+  if (mix_.feed_option_probability > 0) {
+    if (random_.draw_chance(mix_.feed_option_probability)) {
+      words[1] = std::to_string(from + random_.draw_below(8));
+      words.insert(words.end(), {"BLOCK", std::to_string(random_.draw_log_uniform(1, 30))});
+    }
+    if (random_.draw_chance(mix_.feed_option_probability)) words.emplace_back("WITHTIME");
   }
+  Bytes command;
+  check::append_command(command, std::vector<ByteView>(words.begin(), words.end()));
+  return command;
+}
+
+Bytes CommandGenerator::draw_read() {
+  if (random_.draw_chance(mix_.log_read_probability)) return draw_log_read();
   if (mix_.settlement_probability > 0 && random_.draw_chance(mix_.settlement_probability)) {
     return draw_settlement_read();
   }

@@ -13,6 +13,7 @@ struct CommandMix {
   uint64_t max_payload_bytes = 64;
   double read_probability = 0.25;
   double log_read_probability = 0.05;  // Among the reads.
+  double feed_option_probability = 0;  // Of BLOCK and of WITHTIME, among the reads of the log.
   double repeat_probability = 0.1;     // Of an earlier write, which may still be in flight.
   double conflict_probability = 0.02;  // Of a different write with an earlier ID.
   // Of a transaction, an expiry, or one operation by itself. Also of their reads, among the reads.
@@ -33,6 +34,7 @@ class CommandGenerator {
 
  private:
   Bytes draw_read();
+  Bytes draw_log_read();
   Bytes draw_settlement_read();
   Bytes draw_settlement(const std::string& id);
   // The name without its prefix, and the arguments, of a write that may be in a transaction.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -15,6 +16,11 @@ class Host;
 
 Membership make_founders(uint32_t replica_count);
 
+// Returns the lowest versions that include both.
+inline Versions combine_versions(const Versions& first, const Versions& second) {
+  return {std::max(first.cluster, second.cluster), std::max(first.execution, second.execution)};
+}
+
 // What the hosts of one cluster share.
 struct HostEnvironment {
   World& world;
@@ -23,7 +29,10 @@ struct HostEnvironment {
   std::array<const Host*, kMaxHosts> hosts{};
   // The newest that a replica has published. It stands for the answers to a discovery.
   Membership membership;
-  uint64_t epoch = 0;  // Of the newest loss that the operator has accepted.
+  std::optional<Membership> abandoned_membership;  // The newest of a log that was given up.
+  uint64_t epoch = 0;         // Of the newest loss that the operator has accepted.
+  Versions highest_versions;  // Of all proposed and published memberships.
+  bool checks_execution_version = false;
 };
 
 // A machine with one process: its clocks, its event loop and its end of the network. None of its

@@ -44,6 +44,10 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
   if (record.status.state == ReplicaState::kDiverged) {
     world_.report_violation("{} has diverged: {}", host.get_name(), record.status.reason);
   }
+  if (record.status.state == ReplicaState::kRecovering &&
+      record.status.disk_state == DiskState::kConfirmed) {
+    world_.report_violation("{} counts as complete before its recovery has ended", host.get_name());
+  }
   const bool may_lack_votes =
       host.has_hidden_rollback() && is_unconfirmed(record.status.disk_state);
   if (!views_.empty() && !may_lack_votes &&

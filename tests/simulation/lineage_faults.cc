@@ -144,6 +144,55 @@ void accept_loss_during_change(Cluster& cluster, Workload& workload,
   resume_workload(cluster, workload);
 }
 
+void change_beside_absent_voters(Cluster& cluster, Workload& workload,
+                                 MembershipOperator& membership_operator) {
+  World& world = cluster.get_world();
+  Random& random = world.get_random();
+  if (!wait_for_intact_voters(cluster, membership_operator)) return;
+  const Membership membership = cluster.get_membership();
+  std::vector<ReplicaHost*> absent = list_voters(cluster);
+  std::erase(absent, cluster.find_leader());
+  for (const uint64_t count = random.draw_between(1, get_quorums(cluster).get_fault_limit());
+       absent.size() > count; absent.pop_back()) {
+    std::swap(random.draw_element(absent), absent.back());
+  }
+  for (ReplicaHost* voter : absent) voter->crash();
+  workload.start();
+  if (!membership_operator.propose_change(*plan_version_change(membership, membership.versions)))
+    return world.report_violation("a change beside an absent minority was refused");
+  cluster.require("the next generation",
+                  [&] { return !cluster.get_membership().is_same_generation(membership); });
+  workload.require_progress(random.draw_log_uniform(1, 100));
+  cluster.start_all();
+  cluster.require("the absent voters to enter", [&] {
+    for (const ReplicaHost* voter : absent) {
+      if (voter->get_status().state == ReplicaState::kRecovering)
+        world.report_violation("the change has made the disk of {} incomplete", voter->get_name());
+    }
+    return std::ranges::all_of(absent, [&](const ReplicaHost* voter) {
+      return voter->is_normal() &&
+             get_generation(voter->get_status().view) > membership.get_generation();
+    });
+  });
+}
+
+void replace_all_disks(Cluster& cluster, Workload& workload) {
+  // A flipped bit may remain in a file that nothing reads, so such a disk goes first.
+  std::vector<ReplicaHost*> voters = list_voters(cluster);
+  std::ranges::stable_partition(voters, &ReplicaHost::may_be_incomplete);
+  for (ReplicaHost* voter : voters) {
+    voter->wipe_disk();
+    voter->start();
+    if (!cluster.require("a replaced disk to be complete", cluster.get_world().limit_test_rate([&] {
+          return !voter->may_be_incomplete();
+        })))
+      return;
+  }
+  for (Host* host : cluster.get_hosts()) host->crash();
+  cluster.start_all();
+  workload.require_progress(50);
+}
+
 void interrupt_takeover(Cluster& cluster, const std::vector<HostIndex>& standby) {
   Random& random = cluster.get_world().get_random();
   const Membership current = cluster.get_membership();

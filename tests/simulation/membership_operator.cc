@@ -36,7 +36,7 @@ void MembershipOperator::schedule_binary_upgrade() {
     // A binary may have been rolled back just before a seal committed.
     for (ReplicaHost& host : cluster_.get_replicas()) {
       host.set_supported_versions(
-          std::max(host.get_supported_versions(), cluster_.get_membership().versions));
+          combine_versions(host.get_supported_versions(), cluster_.get_membership().versions));
     }
     schedule_binary_upgrade();
   });
@@ -90,7 +90,10 @@ std::optional<Membership> MembershipOperator::draw_change() {
 
 std::optional<Membership> MembershipOperator::draw_upgrade_step() {
   const Membership& current = cluster_.get_membership();
-  const Versions newer{current.versions.cluster + 1, current.versions.execution};
+  const uint32_t execution_version = cluster_.get_options().checks_execution_version
+                                         ? kLedgerExecutionVersion
+                                         : current.versions.execution;
+  const Versions newer{current.versions.cluster + 1, execution_version};
   if (random_.draw_chance(0.4)) {
     ReplicaHost& host = random_.draw_element(cluster_.get_replicas());
     host.set_supported_versions(random_.draw_chance(0.8)
@@ -175,7 +178,8 @@ bool MembershipOperator::is_settled() {
   return std::ranges::all_of(current.voters, [&](const Member& voter) {
     ReplicaHost& host = cluster_.get_replica(voter.slot);
     return has_served_in(host, current) && !host.may_be_incomplete() &&
-           host.get_node()->get_history().get_missing_count() == 0;
+           host.get_node()->get_history().get_missing_count() ==
+               host.get_node()->get_history().get_lost_count();
   });
 }
 

@@ -29,6 +29,7 @@ void ProxyHost::send_attempt(Connection& connection, Attempt& attempt) {
   attempt.send_time = world_.get_time();
   connection.pending_attempts.push_back(&attempt);
   if (!connection.is_open) return finish_attempt(connection, {});
+  attempt.execution_version = get_membership().versions.execution;
   connection.unsent_bytes += attempt.command;
   has_client_activity_ = true;
   request_poll();
@@ -56,6 +57,8 @@ bool ProxyHost::create_process() {
       create_gate({.state_machine = &state_machine}, make_founders(replica_count));
   core_.emplace(identity, options_, protocol_options_, state_machine, sender, rpc_client_,
                 *runner_factory_, read_clock());
+  if (environment_.checks_execution_version)
+    core_->set_membership(read_clock(), get_membership(), "");
   membership_selector_.emplace(
       get_membership(),
       [this] {
@@ -79,12 +82,11 @@ void ProxyHost::destroy_process() {
 
 void ProxyHost::adopt_membership(const Membership& membership) {
   set_membership(membership);
-  // The workload uses every command.
-  Membership unrestricted = membership;
-  unrestricted.versions.execution = UINT32_MAX;
+  Membership adopted = membership;
+  if (!environment_.checks_execution_version) adopted.versions.execution = UINT32_MAX;
   // Every second proxy reads the log from a learner.
-  for (Member& learner : unrestricted.learners) learner.zone = "standby";
-  core_->set_membership(read_clock(), unrestricted, get_index() % 2 == 0 ? "standby" : "");
+  for (Member& learner : adopted.learners) learner.zone = "standby";
+  core_->set_membership(read_clock(), adopted, get_index() % 2 == 0 ? "standby" : "");
 }
 
 void ProxyHost::handle_message(PeerId source, ByteView message) {

@@ -20,6 +20,7 @@ struct Attempt {
   Bytes reply;               // Empty if none came.
   bool is_finished = false;  // By its reply or by the end of its connection.
   bool is_excluded = false;
+  uint32_t execution_version = 0;  // That the proxy had at the send.
 };
 
 // The client's end of a TCP connection. It has no delay, which makes the real-time constraints of

@@ -87,6 +87,7 @@ bool ReplicaHost::create_process() {
   disk_.restart();
   failure_count_at_start_ = disk_.get_failure_count();
   was_space_limited_ = is_space_limited_;
+  process_versions_ = supported_versions_;
   recovery_end_sequence_ = kUnrecovered;
   const std::optional<Membership> membership = load_membership();
   MessageSender& sender = create_gate({.state_machine = &ledger_, .durability = options.durability},
@@ -141,6 +142,8 @@ std::optional<Membership> ReplicaHost::load_membership() {
 
 void ReplicaHost::publish_membership(const Membership& membership) {
   set_membership(membership);
+  environment_.highest_versions =
+      combine_versions(environment_.highest_versions, membership.versions);
   if (!is_crashing() && membership.supersedes(environment_.membership))
     environment_.membership = membership;
 }
@@ -232,10 +235,22 @@ bool ReplicaHost::has_caught_up() const {
          is_in_newest_generation();
 }
 
+bool ReplicaHost::has_outdated_member_id() const {
+  const Member* own = get_membership().find_member(get_name());
+  const auto lacks_member = [&](const Membership& membership) {
+    const Member* member = membership.find_member(get_name());
+    return member == nullptr || own == nullptr || own->get_id() != member->get_id();
+  };
+  return lacks_member(environment_.membership) ||
+         (environment_.abandoned_membership && lacks_member(*environment_.abandoned_membership));
+}
+
 void ReplicaHost::handle_fatal_error(const Error& error) {
   if (is_crashing()) return;
   world_.trace("{} exits: {}", get_name(), error.message);
-  const bool is_injected = error.error_number == EIDRM || error.error_number == EPROTONOSUPPORT ||
+  const bool is_injected = (error.error_number == EIDRM && has_outdated_member_id()) ||
+                           (error.error_number == EPROTONOSUPPORT &&
+                            !process_versions_.includes(environment_.highest_versions)) ||
                            disk_.get_failure_count() > failure_count_at_start_ ||
                            (was_space_limited_ && error.error_number == ENOSPC) ||
                            (!damaged_files_.empty() && error.error_number == EBADMSG);
@@ -283,6 +298,7 @@ bool ReplicaHost::confirm_disk() {
 bool ReplicaHost::propose_seal(const Membership& next) {
   world_.trace("{} is asked to begin generation {} with the voters {}", get_name(),
                next.get_generation(), fmt::join(list_member_names(next.voters), ","));
+  environment_.highest_versions = combine_versions(environment_.highest_versions, next.versions);
   request_poll();
   return get_node() && node_->get_generations().propose_seal(read_clock(), next).is_ok();
 }
@@ -327,6 +343,7 @@ void ReplicaHost::wipe_disk() {
   world_.trace("{} gets an empty disk", get_name());
   crash();
   disk_.wipe();
+  has_history_gap_ = false;
   record_loss();
 }
 
@@ -454,7 +471,7 @@ bool ReplicaHost::is_still_damaged(const DamagedFile& file) {
 bool ReplicaHost::may_be_incomplete() {
   if (has_unrepaired_loss_ && has_caught_up() &&
       node_->get_application().describe_damage().empty() &&
-      node_->get_history().get_missing_count() == 0 &&
+      node_->get_history().get_missing_count() == node_->get_history().get_lost_count() &&
       node_->get_wal().get_flushed_sequence() >= recovery_end_sequence_) {
     std::erase_if(damaged_files_, [this](const auto& file) { return !is_still_damaged(file); });
     has_unrepaired_loss_ = !damaged_files_.empty();

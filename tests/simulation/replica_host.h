@@ -124,6 +124,8 @@ class ReplicaHost final : public Host {
   Duration draw_queue_delay(StorageQueue queue);
   Result<MonotonicTime> poll_ordering_thread();
   Result<MonotonicTime> poll_threads();
+  // Whether the directory belongs to no member of the newest generation, or of an abandoned one.
+  bool has_outdated_member_id() const;
   void handle_fatal_error(const Error& error);
   void exit_and_restart(bool is_power_loss);
   bool is_still_damaged(const DamagedFile& file);
@@ -132,6 +134,7 @@ class ReplicaHost final : public Host {
 
   uint32_t replica_count_;  // Of the founders.
   Versions supported_versions_;
+  Versions process_versions_;  // That the running process supports.
   ReplicaNodeOptions options_;
   std::optional<ReplicaNodeOptions> options_override_;
   std::shared_ptr<ObjectStore> archive_store_;

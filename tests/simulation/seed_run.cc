@@ -4,6 +4,7 @@
 #include <bit>
 #include <ranges>
 
+#include "config/release.h"
 #include "simulation/disk_operator.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_damage_counter.h"
@@ -85,6 +86,9 @@ ClusterOptions draw_cluster_options(Random& random) {
     replica.history.min_retention_for_references = 0;
     replica.history.max_log_amplification = random.draw_log_uniform(16, 1024);
   }
+  options.checks_execution_version = true;
+  options.versions = {random.draw_choice({2U, kMaxClusterVersion, kMaxClusterVersion}),
+                      kLedgerExecutionVersion};
   replica.wal.prefills_segments = replica.history.segment_bytes % 3 != 0;
   return options;
 }
@@ -102,6 +106,7 @@ WorkloadOptions draw_workload_options(Random& random, bool has_ordered_ids) {
                   .max_payload_bytes = random.draw_choice<uint64_t>({16, 200, 200, 3000, 65536}),
                   .read_probability = random.draw_choice({0.05, 0.25, 0.5}),
                   .log_read_probability = random.draw_choice({0.0, 0.02, 0.1}),
+                  .feed_option_probability = 0.4,
                   .repeat_probability = random.draw_choice({0.02, 0.1, 0.3}),
                   .settlement_probability = 0.25,
                   .account_padding_bytes = random.draw_choice<uint64_t>({0, 100}),
@@ -167,12 +172,14 @@ ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
       if (random.draw_chance(0.5)) replica.crash();
       replica.record_loss();
     } else if (is_intact && complete_count < quorums.get_fault_limit() &&
-               random.draw_chance(survival_probability) && !replica.has_history_gap()) {
+               random.draw_chance(survival_probability)) {
       ++complete_count;
     } else {
       replica.wipe_disk();
     }
   }
+  const bool keeps_gap = std::ranges::any_of(
+      list_voters(cluster), [](ReplicaHost* voter) { return voter->has_history_gap(); });
   const RuleId isolation = cluster.get_network().isolate_hosts(absent);
   const auto is_present = [&](ReplicaHost& replica) {
     return is_voter(cluster, replica) && !contains_replica(absent, replica.get_index());
@@ -190,13 +197,19 @@ ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
   }
   if (!cluster.accept_loss(absent)) world.report_violation("accept-loss was refused");
   cluster.require("the new epoch to begin", [&] {
-    return std::ranges::all_of(present, [](ReplicaHost& replica) {
+    return std::ranges::all_of(present, [&](ReplicaHost& replica) {
       const ReplicaStatus status = replica.get_status();
       return get_epoch(status.view) > 0 &&
              get_epoch(status.last_normal_view) == get_epoch(status.view) &&
-             !replica.may_be_incomplete();
+             // While a replica is absent, a position that the source lacks never counts as lost.
+             (!replica.may_be_incomplete() ||
+              (keeps_gap && replica.is_normal() && status.is_recovery_durable));
     });
   });
+  if (const ReplicaHost* leader = cluster.find_leader(); leader && keeps_gap) {
+    world.trace("the accepted loss may keep a history gap");
+    cluster.allow_lost_entries(leader->get_status().commit_position);
+  }
   for (const Member& learner : std::vector(cluster.get_membership().learners)) {
     ReplicaHost& replica = cluster.get_replica(learner.slot);
     replica.start();
@@ -214,15 +227,8 @@ void accept_random_losses(Cluster& cluster, Workload& workload) {
   workload.stop();
   const ReplicaMask all = get_voter_hosts(cluster);
   ReplicaMask absent = accept_random_loss(cluster, all);
-  // While a replica is absent, a position that the source lacks never counts as lost, so no copy of
-  // its disk would become complete.
-  const auto is_source_with_gap = [&](ReplicaHost& replica) {
-    return contains_replica(absent, replica.get_index()) && replica.has_history_gap();
-  };
-  if (cluster.get_world().get_random().draw_chance(0.3) &&
-      std::ranges::none_of(cluster.get_replicas(), is_source_with_gap)) {
+  if (cluster.get_world().get_random().draw_chance(0.3))
     absent = accept_random_loss(cluster, all & ~absent);
-  }
   // An old disk may bring such a log back at any later time.
   for (ReplicaHost& replica : cluster.get_replicas()) {
     const auto has_stopped = [&cluster, &replica] {
@@ -377,6 +383,10 @@ void run_fault_phases(Cluster& cluster, Workload& workload, FaultInjector& fault
     if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
     if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
   }
+  if (!world.get_violation() && has_peers && random.draw_chance(0.08)) {
+    require_normal_replicas(cluster);
+    replace_all_disks(cluster, workload);
+  }
   if (!world.get_violation() && random.draw_chance(0.15)) slow_down_all_commits(cluster, workload);
 }
 
@@ -435,7 +445,8 @@ SeedResult run_membership_changes(World& world, ClusterOptions options, bool has
                                   std::optional<uint64_t> reseed) {
   Random& random = world.get_random();
   options.spare_replica_count = kMaxReplicas - options.replica_count;
-  options.versions.cluster = random.draw_between(1, 2);
+  // A cluster that was upgraded from release 0.3.0 has yet to enable the newer commands.
+  if (random.draw_chance(0.4)) options.versions = {};
   Cluster cluster(world, options);
   configure_machines(cluster, random);
   Workload workload(cluster, draw_workload_options(random, has_ordered_ids));
@@ -471,12 +482,12 @@ SeedResult run_membership_changes(World& world, ClusterOptions options, bool has
   if (!world.get_violation())
     run_fault_phases(cluster, workload, later_faults, disk_operator, read_barrier_checker);
   if (!world.get_violation() && cluster.get_membership().get_voter_count() > 1 &&
-      random.draw_chance(0.6)) {
+      random.draw_chance(0.75)) {
     read_barrier_checker->stop();
     workload.stop();
     if (cluster.wait_for_convergence()) cluster.verify_history();
-    (random.draw_chance(0.6) ? renew_after_changes : accept_loss_during_change)(
-        cluster, workload, membership_operator);
+    random.draw_choice({renew_after_changes, renew_after_changes, accept_loss_during_change,
+                        change_beside_absent_voters})(cluster, workload, membership_operator);
   }
   return finish_run(cluster, workload, {&faults, &later_faults}, damage_counter);
 }

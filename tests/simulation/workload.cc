@@ -8,14 +8,17 @@ namespace {
 // Reads a few more pages on the same connection, as a consumer does.
 void continue_log_read(const Attempt& attempt, std::deque<Bytes>& commands) {
   check::RespReader reader(attempt.command);
-  reader.read_array_header();
-  if (reader.read_bulk_string() != "LOG.READ") return;
-  const int64_t from = std::stoll(Bytes(reader.read_bulk_string()));
-  const int64_t count = std::stoll(Bytes(reader.read_bulk_string()));
+  std::vector<ByteView> words(reader.read_array_header());
+  for (ByteView& word : words) word = reader.read_bulk_string();
+  if (words[0] != "LOG.READ") return;
+  const int64_t count = std::stoll(Bytes(words[2]));
   const int64_t entry_count = check::RespReader(attempt.reply).read_array_header();
   if (entry_count == 0 || count == 1) return;
-  commands.push_back(check::encode_command(
-      {"LOG.READ", std::to_string(from + entry_count), std::to_string(count / 2)}));
+  const std::string next_from = std::to_string(std::stoll(Bytes(words[1])) + entry_count);
+  const std::string next_count = std::to_string(count / 2);
+  words[1] = next_from;
+  words[2] = next_count;
+  check::append_command(commands.emplace_back(), words);
 }
 
 }  // namespace
@@ -108,6 +111,7 @@ void Workload::connect(Client& client) {
 void Workload::handle_finish(Client& client, const Attempt& attempt) {
   --pending_count_;
   const ByteView error_code = check::get_error_code(attempt.reply);
+  if (error_code == "ERR" && cluster_.is_error_expected(attempt)) return schedule_send(client, {});
   if (error_code == "ERR" || error_code == "TRIMMED") {
     world_.report_violation("{} returned {}", check::describe_value(attempt.command),
                             attempt.reply);

@@ -85,16 +85,18 @@ class LeaderBacklogScenario : public ExecutionBacklogScenario {
  protected:
   uint64_t get_max_in_flight_bytes() const override { return 16 << 20; }
 
-  // Returns the last of 12 MB of commands.
-  const Attempt& send_burst_to_stalled_leader(Duration stall_duration) {
+  // Returns the last of 12 MB of commands. Without `spacing`, they also fill the write buffer.
+  const Attempt& send_burst_to_stalled_leader(Duration stall_duration, Duration spacing = 500us) {
     stall_execution(0, stall_duration);
     const Bytes data(60'000, 'x');
     for (int index = 0; index < 200; ++index) {
       send_command(index % 3, {"LOG.APPEND", std::to_string(++entry_count_), data});
-      world_.run_for(500us);
+      world_.run_for(spacing);
     }
     const Attempt& attempt = send_command(0, {"LOG.APPEND", "last", data});
-    wait_until("a backlog", [&] { return get_replica(0).get_status().lag_commands > 180; }, 50ms);
+    const uint64_t min_backlog = spacing == 0ns ? 135 : 180;  // The buffer holds 8 MiB.
+    wait_until(
+        "a backlog", [&] { return get_replica(0).get_status().lag_commands > min_backlog; }, 50ms);
     return attempt;
   }
 };
@@ -112,6 +114,21 @@ TEST_P(LeaderBacklogScenario, LastingBacklogCausesAHandoverWithinASecond) {
   const Attempt& attempt = send_burst_to_stalled_leader(10s);
   wait_until("a reply", [&] { return attempt.is_finished; }, 850ms);
   EXPECT_EQ(parse_reply(attempt).status, "ok");
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
+TEST_P(LeaderBacklogScenario, BriefBacklogWithAFullWriteBufferKeepsTheLeader) {
+  world_.run_for(3s);
+  EXPECT_EQ(parse_reply(wait_for_reply(send_burst_to_stalled_leader(400ms, 0ns))).status, "ok");
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(LeaderBacklogScenario, LastingBacklogWithAFullWriteBufferCausesAHandoverWithinASecond) {
+  world_.run_for(3s);
+  const MonotonicTime start_time = world_.get_time();
+  const Attempt& attempt = send_burst_to_stalled_leader(10s, 0ns);
+  EXPECT_EQ(parse_reply(wait_for_reply(attempt)).status, "ok");
+  EXPECT_LT(world_.get_time() - start_time, 1s);
   EXPECT_EQ(cluster_->get_view_count(), 2u);
 }
 

@@ -5,16 +5,16 @@
 
 namespace cidrel::simulation {
 
-// Replicas 0 to 2 found the cluster.
+// Replicas 0 to 2 found the cluster, by default.
 class MembershipScenario : public Scenario {
  protected:
-  void start_with_learners(uint32_t learner_count) {
-    options_.replica_count = 3;
+  void start_with_learners(uint32_t learner_count, uint32_t founder_count = 3) {
+    options_.replica_count = founder_count;
     options_.spare_replica_count = learner_count;
     start_cluster();
     operator_.emplace(*cluster_);
     commit_credits(0, "account", 3);
-    for (HostIndex host = 3; host < 3 + learner_count; ++host)
+    for (HostIndex host = founder_count; host < founder_count + learner_count; ++host)
       commit_change(*operator_->plan_addition(get_replica(host)));
     wait_for_convergence();
   }

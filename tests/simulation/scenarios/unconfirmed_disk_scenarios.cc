@@ -17,6 +17,39 @@ class UnconfirmedDiskScenario : public RebootedDiskScenario {
     roll_back_disk(2, image);
   }
 
+  // Replica 0 holds a credit to alice that the wrongly confirmed majority lacks, and has a later
+  // view than they. The majority commits `credit_count` credits to carol before it returns.
+  void expect_no_silent_loss_beside_later_holder(int credit_count) {
+    verifies_history_ = false;
+    options_.replica_count = 3;
+    start_cluster_with_credits();
+    crash_replicas({2});
+    const DiskImage image = get_replica(1).get_disk().copy_image();
+    for (const ReplicaIndex leader : {1, 0, 1, 0}) move_leadership_to(leader);
+    const View holder_view = get_replica(0).get_status().view;
+    ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
+    world_.run_for(1s);
+    crash_replicas({0, 1});
+    roll_back_disk(1, image);
+    start_replicas({1, 2});
+    expect_wait_and_confirm_disks();
+    ASSERT_LT(wait_for_leader_after(View{}).get_status().view, holder_view);
+    commit_credits(1, "carol", credit_count);
+    world_.run_for(1s);
+
+    cluster_->set_forked_replicas(kAllReplicas);
+    start_replicas({0});
+    world_.run_for(3s);
+    const bool has_stopped = std::ranges::any_of(cluster_->get_replicas(), [](const auto& replica) {
+      return replica.get_status().state == ReplicaState::kDiverged;
+    });
+    EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "carol"}).balance, credit_count);
+    EXPECT_TRUE(has_stopped || call_command(1, {"LEDGER.BALANCE", "alice"}).balance == 10);
+    if (has_stopped) get_replica(0).wipe_disk();
+    cluster_->reset_invariants();
+    cluster_->set_forked_replicas(0);
+  }
+
   // Returns that of the next sync.
   ReplicaMask wait_for_designated_quorum() {
     const auto quorum = std::make_shared<std::optional<ReplicaMask>>();
@@ -120,6 +153,14 @@ TEST_P(UnconfirmedDiskScenario, HolderOfALostWriteDoesNotResumeInAReusedView) {
   get_replica(0).wipe_disk();
   cluster_->set_forked_replicas(0);
   start_replicas({0});
+}
+
+TEST_P(UnconfirmedDiskScenario, HolderInALaterViewLosesNoWriteToAnIdleMajority) {
+  expect_no_silent_loss_beside_later_holder(0);
+}
+
+TEST_P(UnconfirmedDiskScenario, HolderInALaterViewReplacesNoWriteOfTheMajority) {
+  expect_no_silent_loss_beside_later_holder(10);
 }
 
 // The holder stops as soon as it follows, as a leader does that hands over during its shutdown.
