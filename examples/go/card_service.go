@@ -23,6 +23,14 @@ const (
 
 var fieldCounts = map[string]int{
 	"authorize": 5, "increment": 4, "capture": 6, "refund": 8, "void": 3,
+	"close-day": 4, "close-capture": 3,
+}
+
+var captureCounterPrefixes = []string{"capture:", "fee:", "refunds:", "rebates:"}
+
+// Events may arrive out of order, so each day has its own counter.
+func formatDailyCounter(customer string, seconds uint64) string {
+	return fmt.Sprintf("%d:%s", seconds/daySeconds, customer)
 }
 
 // strings.Fields would also split at the UTF-8 forms of other spaces, within a binary ID.
@@ -63,7 +71,7 @@ func buildRefund(client *Client, fields []string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	paidAmount, err := readCounterTotal(client, "amount:"+captureID)
+	paidAmount, err := readCounterTotal(client, "capture:"+captureID)
 	if err != nil {
 		return nil, err
 	}
@@ -71,13 +79,14 @@ func buildRefund(client *Client, fields []string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A refund that preceded its capture had other limits, so it would now get IDCONFLICT.
+	// A refund that preceded its capture or the close of that had other limits, so it would now get
+	// IDCONFLICT.
 	lookup := []string{"REQUEST.GET", id}
 	earlierReply, err := redis.Values(client.RunCommand(lookup))
 	if err != nil && err != redis.ErrNil {
 		return nil, err
 	}
-	if err == nil && string(earlierReply[1].([]byte)) == "limit_exceeded" {
+	if err == nil && (string(earlierReply[1].([]byte)) == "limit_exceeded" || paidAmount == 0) {
 		return lookup, nil
 	}
 	if paidAmount < limit {
@@ -101,10 +110,8 @@ func buildCommand(client *Client, event string) ([]string, error) {
 	case "authorize":
 		customer, amount := fields[2], fields[3]
 		time, err := parseInteger("TIME", fields[4], maxTime)
-		// Events may arrive out of order, so each day has its own counter.
-		counter := fmt.Sprintf("%d:%s", time/daySeconds, customer)
 		return []string{"LEDGER.TRANSACTION", id,
-			"INCREMENT", counter, "0", "1", maxDailyAuthorizations,
+			"INCREMENT", formatDailyCounter(customer, time), "0", "1", maxDailyAuthorizations,
 			"HOLD", customer, amount, "EXPIRESAT", fmt.Sprint(time + holdSeconds)}, err
 	case "increment":
 		return []string{"LEDGER.ADJUSTHOLD", id, fields[2], fields[3]}, nil
@@ -113,9 +120,19 @@ func buildCommand(client *Client, event string) ([]string, error) {
 		words := []string{"LEDGER.TRANSACTION", id, "CAPTURE", holdID, amount, "TO", merchant, "KEEP"}
 		words = appendFeeOperations(words, fee,
 			"TRANSFER", merchant, "fees", fee, "INCREMENT", "fee:"+id, "0", fee, fee)
-		return append(words, "INCREMENT", "amount:"+id, "0", amount, amount), nil
+		return append(words, "INCREMENT", "capture:"+id, "0", amount, amount), nil
 	case "refund":
 		return buildRefund(client, fields)
+	case "close-day":
+		time, err := parseInteger("TIME", fields[3], maxTime)
+		return []string{"LEDGER.TRANSACTION", id,
+			"DELETECOUNTER", formatDailyCounter(fields[2], time)}, err
+	case "close-capture":
+		words := []string{"LEDGER.TRANSACTION", id}
+		for _, prefix := range captureCounterPrefixes {
+			words = append(words, "DELETECOUNTER", prefix+fields[2])
+		}
+		return words, nil
 	default: // void
 		return []string{"LEDGER.RELEASE", id, fields[2]}, nil
 	}

@@ -47,17 +47,25 @@ final class CardService {
             fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]);
       case "void/3":
         return List.of("LEDGER.RELEASE", fields[1], fields[2]);
+      case "close-day/4":
+        return List.of("LEDGER.TRANSACTION", fields[1], "DELETECOUNTER",
+            formatDailyCounter(fields[2], parseInteger("TIME", fields[3], MAX_TIME)));
+      case "close-capture/3":
+        return buildCaptureClose(fields[1], fields[2]);
       default:
         throw new IllegalArgumentException("unknown event type or wrong field count: " + event);
     }
   }
 
+  /** Events may arrive out of order, so each day has its own counter. */
+  private static String formatDailyCounter(String customer, long time) {
+    return time / DAY_SECONDS + ":" + customer;
+  }
+
   private static List<String> buildAuthorization(
       String id, String customer, String amount, long time) {
-    // Events may arrive out of order, so each day has its own counter.
-    String counter = time / DAY_SECONDS + ":" + customer;
     return List.of("LEDGER.TRANSACTION", id,
-        "INCREMENT", counter, "0", "1", MAX_DAILY_AUTHORIZATIONS,
+        "INCREMENT", formatDailyCounter(customer, time), "0", "1", MAX_DAILY_AUTHORIZATIONS,
         "HOLD", customer, amount, "EXPIRESAT", Long.toString(time + HOLD_SECONDS));
   }
 
@@ -67,7 +75,15 @@ final class CardService {
         List.of("LEDGER.TRANSACTION", id, "CAPTURE", holdId, amount, "TO", merchant, "KEEP"));
     words.addAll(buildFeeOperations(fee,
         "TRANSFER", merchant, "fees", fee, "INCREMENT", "fee:" + id, "0", fee, fee));
-    words.addAll(List.of("INCREMENT", "amount:" + id, "0", amount, amount));
+    words.addAll(List.of("INCREMENT", "capture:" + id, "0", amount, amount));
+    return words;
+  }
+
+  private static List<String> buildCaptureClose(String id, String captureId) {
+    List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id));
+    for (String prefix : List.of("capture:", "fee:", "refunds:", "rebates:")) {
+      words.addAll(List.of("DELETECOUNTER", prefix + captureId));
+    }
     return words;
   }
 
@@ -78,13 +94,16 @@ final class CardService {
   /** The limits are the counters of the capture, which are 0 unless it was approved. */
   private static List<String> buildRefund(String id, String captureId, String capturedAmount,
       String customer, String merchant, String amount, String fee) throws InterruptedException {
-    long limit = Math.min(parseInteger("CAPTURED_AMOUNT", capturedAmount, Long.MAX_VALUE),
-        readCounterTotal("amount:" + captureId));
+    long statedAmount = parseInteger("CAPTURED_AMOUNT", capturedAmount, Long.MAX_VALUE);
+    long paidAmount = readCounterTotal("capture:" + captureId);
+    long limit = Math.min(statedAmount, paidAmount);
     long paidFee = readCounterTotal("fee:" + captureId);
-    // A refund that preceded its capture had other limits, so it would now get IDCONFLICT.
+    // A refund that preceded its capture or the close of that had other limits, so it would now get
+    // IDCONFLICT.
     List<String> lookup = List.of("REQUEST.GET", id);
     List<?> earlierReply = runCommand(lookup);
-    if (earlierReply != null && formatValue(earlierReply.get(1)).equals("limit_exceeded")) {
+    if (earlierReply != null
+        && (formatValue(earlierReply.get(1)).equals("limit_exceeded") || paidAmount == 0)) {
       return lookup;
     }
     List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id,

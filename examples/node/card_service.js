@@ -11,6 +11,7 @@ const HOLD_SECONDS = 7n * DAY_SECONDS;
 const MAX_DAILY_AUTHORIZATIONS = 20;
 const MAX_TIME = 10n ** 11n - 1n; // A time in milliseconds exceeds it.
 const MAX_AMOUNT = 2n ** 63n - 1n;
+const CAPTURE_COUNTER_PREFIXES = ['capture:', 'fee:', 'refunds:', 'rebates:'];
 
 const client = new CidrelClient();
 
@@ -31,20 +32,28 @@ function buildFeeOperations(fee, operations) {
 }
 
 // Events may arrive out of order, so each day has its own counter.
+function formatDailyCounter(customer, seconds) {
+  return `${seconds / DAY_SECONDS}:${customer}`;
+}
+
 function buildAuthorization(id, customer, amount, time) {
   const seconds = parseInteger('TIME', time, MAX_TIME);
   return ['LEDGER.TRANSACTION', id,
-    'INCREMENT', `${seconds / DAY_SECONDS}:${customer}`, 0, 1, MAX_DAILY_AUTHORIZATIONS,
+    'INCREMENT', formatDailyCounter(customer, seconds), 0, 1, MAX_DAILY_AUTHORIZATIONS,
     'HOLD', customer, amount, 'EXPIRESAT', seconds + HOLD_SECONDS];
 }
 
 // The limits are the counters of the capture, which are 0 unless it was approved.
 async function buildRefund(id, captureId, capturedAmount, customer, merchant, amount, fee) {
   const statedAmount = parseInteger('CAPTURED_AMOUNT', capturedAmount, MAX_AMOUNT);
-  const paidAmount = BigInt((await runCommand('LEDGER.GETCOUNTER', `amount:${captureId}`))[3]);
+  const paidAmount = BigInt((await runCommand('LEDGER.GETCOUNTER', `capture:${captureId}`))[3]);
   const paidFee = (await runCommand('LEDGER.GETCOUNTER', `fee:${captureId}`))[3];
-  // A refund that preceded its capture had other limits, so it would now get IDCONFLICT.
-  if ((await runCommand('REQUEST.GET', id))?.[1] === 'limit_exceeded') return ['REQUEST.GET', id];
+  // A refund that preceded its capture or the close of that had other limits, so it would now get
+  // IDCONFLICT.
+  const earlierReply = await runCommand('REQUEST.GET', id);
+  if (earlierReply && (earlierReply[1] === 'limit_exceeded' || paidAmount === 0n)) {
+    return ['REQUEST.GET', id];
+  }
   const limit = statedAmount < paidAmount ? statedAmount : paidAmount;
   return ['LEDGER.TRANSACTION', id, 'INCREMENT', `refunds:${captureId}`, 0, amount, limit,
     ...buildFeeOperations(fee, ['INCREMENT', `rebates:${captureId}`, 0, fee, paidFee,
@@ -60,9 +69,13 @@ const COMMAND_BUILDERS = new Map(Object.entries({
     'CAPTURE', holdId, amount, 'TO', merchant, 'KEEP',
     ...buildFeeOperations(fee, ['TRANSFER', merchant, 'fees', fee,
       'INCREMENT', `fee:${id}`, 0, fee, fee]),
-    'INCREMENT', `amount:${id}`, 0, amount, amount],
+    'INCREMENT', `capture:${id}`, 0, amount, amount],
   refund: buildRefund,
   void: (id, holdId) => ['LEDGER.RELEASE', id, holdId],
+  'close-day': (id, customer, time) => ['LEDGER.TRANSACTION', id,
+    'DELETECOUNTER', formatDailyCounter(customer, parseInteger('TIME', time, MAX_TIME))],
+  'close-capture': (id, captureId) => ['LEDGER.TRANSACTION', id,
+    ...CAPTURE_COUNTER_PREFIXES.flatMap((prefix) => ['DELETECOUNTER', prefix + captureId])],
 }));
 
 async function buildCommand(event) {

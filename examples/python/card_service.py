@@ -9,6 +9,7 @@ HOLD_SECONDS = 7 * DAY_SECONDS
 MAX_DAILY_AUTHORIZATIONS = 20
 MAX_TIME = 10**11 - 1  # A time in milliseconds exceeds it.
 MAX_AMOUNT = 2**63 - 1
+CAPTURE_COUNTER_PREFIXES = [b"capture:", b"fee:", b"refunds:", b"rebates:"]
 
 Words = list[str | bytes | int]
 
@@ -17,6 +18,11 @@ def parse_integer(name: str, field: bytes, maximum: int) -> int:
     if not field.isdigit() or int(field) > maximum:
         sys.exit(f"{name} must be a decimal integer from 0 to {maximum}, but is {field!r}")
     return int(field)
+
+
+def format_daily_counter(customer: bytes, seconds: int) -> bytes:
+    """Events may arrive out of order, so each day has its own counter."""
+    return b"%d:%s" % (seconds // DAY_SECONDS, customer)
 
 
 def build_fee_operations(fee: bytes, operations: Words) -> Words:
@@ -29,10 +35,11 @@ def build_refund(client: CidrelClient, event_id: bytes, capture_id: bytes, captu
     """The limits are the counters of the capture, which are 0 unless it was approved."""
     stated_amount = parse_integer("CAPTURED_AMOUNT", captured_amount, MAX_AMOUNT)
     paid_amount, paid_fee = (client.run_command("LEDGER.GETCOUNTER", prefix + capture_id)[3]
-                             for prefix in (b"amount:", b"fee:"))
-    # A refund that preceded its capture had other limits, so it would now get IDCONFLICT.
+                             for prefix in (b"capture:", b"fee:"))
+    # A refund that preceded its capture or the close of that had other limits, so it would now get
+    # IDCONFLICT.
     earlier_reply = client.run_command("REQUEST.GET", event_id)
-    if earlier_reply and earlier_reply[1] == b"limit_exceeded":
+    if earlier_reply and (earlier_reply[1] == b"limit_exceeded" or paid_amount == 0):
         return ["REQUEST.GET", event_id]
     return ["LEDGER.TRANSACTION", event_id,
             "INCREMENT", b"refunds:" + capture_id, 0, amount, min(stated_amount, paid_amount),
@@ -49,8 +56,7 @@ def build_command(client: CidrelClient, event: bytes) -> Words:
     match event.split():
         case [b"authorize", event_id, customer, amount, time]:
             seconds = parse_integer("TIME", time, MAX_TIME)
-            # Events may arrive out of order, so each day has its own counter.
-            counter = b"%d:%s" % (seconds // DAY_SECONDS, customer)
+            counter = format_daily_counter(customer, seconds)
             return ["LEDGER.TRANSACTION", event_id,
                     "INCREMENT", counter, 0, 1, MAX_DAILY_AUTHORIZATIONS,
                     "HOLD", customer, amount, "EXPIRESAT", seconds + HOLD_SECONDS]
@@ -61,11 +67,19 @@ def build_command(client: CidrelClient, event: bytes) -> Words:
                     "CAPTURE", hold_id, amount, "TO", merchant, "KEEP",
                     *build_fee_operations(fee, ["TRANSFER", merchant, "fees", fee,
                                                 "INCREMENT", b"fee:" + event_id, 0, fee, fee]),
-                    "INCREMENT", b"amount:" + event_id, 0, amount, amount]
+                    "INCREMENT", b"capture:" + event_id, 0, amount, amount]
         case [b"refund", *fields] if len(fields) == 7:
             return build_refund(client, *fields)
         case [b"void", event_id, hold_id]:
             return ["LEDGER.RELEASE", event_id, hold_id]
+        case [b"close-day", event_id, customer, time]:
+            return ["LEDGER.TRANSACTION", event_id, "DELETECOUNTER",
+                    format_daily_counter(customer, parse_integer("TIME", time, MAX_TIME))]
+        case [b"close-capture", event_id, capture_id]:
+            words: Words = ["LEDGER.TRANSACTION", event_id]
+            for prefix in CAPTURE_COUNTER_PREFIXES:
+                words += ["DELETECOUNTER", prefix + capture_id]
+            return words
     sys.exit(f"unknown event type or wrong field count: {text}")
 
 

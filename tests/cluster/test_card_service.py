@@ -224,6 +224,30 @@ def test_refund_returns_only_what_its_capture_paid(service_commands, start_clust
     assert deliver_exchanges(cluster, service_commands[0], exchanges) == replies
 
 
+def test_close_events_free_every_counter(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    client = cluster.connect_client()
+    client.execute_command("LEDGER.CREDIT", "deposit", "alice", 100)
+    exchanges = [
+        ("authorize hold alice 100 86400", "ok 0"),
+        ("capture paid hold shop 50 2", "ok 0"),
+        ("refund r1 paid 50 alice shop 10 1", "ok 0"),
+        ("close-day c1 alice 86401", "ok 0"),
+        ("close-capture c2 paid", "ok 0"),
+        ("refund r2 paid 50 alice shop 10 0", "limit_exceeded 1")]
+    replies = deliver_exchanges(cluster, service_commands[0], exchanges)
+    assert deliver_exchanges(cluster, service_commands[0], exchanges) == replies
+    for counter in "1:alice", "capture:paid", "fee:paid", "refunds:paid", "rebates:paid":
+        assert client.execute_command("LEDGER.GETCOUNTER", counter)[2:] == [0, 0]
+
+
+def test_capture_whose_refunds_cannot_be_counted_has_no_effect(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    event = b"capture %s hold shop 1 0\n" % (b"c" * 121)
+    assert deliver_events(cluster, service_commands[0], event) == (1, [])
+    assert cluster.connect_client().execute_command("LOG.TAIL") == 0
+
+
 def test_unwritable_reply_stops_the_service(service_commands, start_cluster):
     cluster = start_cluster("--replicas", 1)
     with open("/dev/full", "wb") as full_device:
