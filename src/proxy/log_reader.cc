@@ -115,7 +115,9 @@ void LogReader::handle_tail(MonotonicTime now, Connection& connection, Position 
   const bool is_sequential = read.range.from == consumer.range_end;
   consumer.sequential_count = is_sequential ? consumer.sequential_count + 1 : 0;
   consumer.range_end = read.range.from + read.range.count;
-  read.may_use_feed = read.range.from == consumer.reply_end;
+  // A connection follows the log if it continues a reply, has reached the tail, or may block.
+  if (read.range.from > tail) consumer.reply_end = read.range.from;
+  read.may_use_feed = read.range.from == consumer.reply_end || read.block_duration != 0ns;
   if (read.range.from <= tail) {
     read.timeout_time = connection.log_read->arrival_time + options_.request_timeout;
     read.tail = tail;

@@ -473,6 +473,23 @@ TEST_F(LiveFeedTest, ConsumerAtTheTailDoesNotWaitForTheBacklogOfAnother) {
   }
 }
 
+TEST_F(LiveFeedTest, NewConnectionAtTheTailDoesNotWaitForBacklogs) {
+  append_entries(4995);
+  transfer_time_per_byte_ = 20us;
+  for (int index = 0; index < 40; ++index)
+    send_command(connect_client(), {"LOG.READ", std::to_string(10 + index), "900"});
+  scheduler_.run_for(5ms);
+  const ConnectionId blocking_reader = connect_client();
+  const ConnectionId polling_reader = connect_client();
+  send_command(blocking_reader, {"LOG.READ", "5001", "1", "BLOCK", "0"});
+  send_command(polling_reader, {"LOG.READ", "5001", "1"});
+  ASSERT_EQ(receive_bytes(polling_reader, 10ms), "*0\r\n");
+  send_command(writer_, {"LOG.APPEND", "id", "x"});
+  EXPECT_EQ(receive_bytes(blocking_reader, 30ms), format_entries(5001, 5001));
+  send_command(polling_reader, {"LOG.READ", "5001", "1"});
+  EXPECT_EQ(receive_bytes(polling_reader, 30ms), format_entries(5001, 5001));
+}
+
 TEST_F(LiveFeedTest, UnreadableEntriesDelayOnlyTheirReaders) {
   append_entries(4995);
   update_applications([](auto& application) { application.first_loaded_position = {3}; });
