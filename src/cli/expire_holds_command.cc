@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <csignal>
+#include <cstdio>
 #include <set>
 #include <thread>
 
@@ -14,6 +15,12 @@ namespace {
 
 // The error number if the local wall clock must not be used.
 constexpr int kWrongClockErrorNumber = ETIME;
+
+// Unlike fmt::print(), it does not throw if the log is unwritable, which must not end the process.
+void print_line(std::FILE* file, const std::string& line) {
+  std::ignore = std::fputs((line + '\n').c_str(), file);
+  std::ignore = std::fflush(file);
+}
 
 struct ExpiryArguments {
   bench::ClientOptions client;
@@ -224,7 +231,7 @@ class FailurePolicy {
     const MonotonicTime now = read_monotonic_time();
     if (now < next_warning_time_) return;
     next_warning_time_ = now + kWarningInterval;
-    fmt::print(stderr, "warning: {}\n", message);
+    print_line(stderr, fmt::format("warning: {}", message));
   }
 
  private:
@@ -275,8 +282,7 @@ Status expire_holds(const ExpiryArguments& arguments) {
     if (is_finished || (expirer.get_released_count() > reported_count && now >= report_time)) {
       reported_count = expirer.get_released_count();
       report_time = now + kReportInterval;
-      fmt::print("released {} holds in total\n", reported_count);
-      std::ignore = std::fflush(stdout);
+      print_line(stdout, fmt::format("released {} holds in total", reported_count));
     }
     if (is_finished) return {};
     paced_time = is_idle
@@ -294,10 +300,10 @@ Status run_expiry(const ExpiryArguments& arguments) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);  // TcpStream requires it.
   Status status = expire_holds(arguments);
   if (status || status.get_error().error_number != kWrongClockErrorNumber) return status;
-  fmt::print(stderr,
-             "error: {}; check it before restarting, because a fast clock releases holds "
-             "early\n",
-             status.get_error().message);
+  print_line(stderr,
+             fmt::format(
+                 "error: {}; check it before restarting, because a fast clock releases holds early",
+                 status.get_error().message));
   std::_Exit(kWrongClockExitStatus);
 }
 

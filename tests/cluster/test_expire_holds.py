@@ -175,6 +175,23 @@ def test_refused_first_expiry_ends_it_and_names_no_hold(cluster, tmp_path):
     assert "NOPERM" in result.stderr and "4711" not in result.stderr
 
 
+def test_unwritable_log_does_not_end_it(cluster):
+    open_hold(cluster.connect_client(), "due")
+    cluster.stop_node("proxy-0")
+    port = cluster.get_client_port()
+    with open("/dev/full", "w") as full_device, subprocess.Popen(
+            [BINARY, "expire-holds", format_address(port)], text=True, stdout=subprocess.PIPE,
+            stderr=full_device) as process:
+        try:
+            with socket.create_server(("127.0.0.1", port)) as listener:
+                listener.settimeout(60)
+                listener.accept()[0].close()
+            cluster.start_node("proxy-0")
+            assert process.stdout.readline() == "released 1 holds in total\n"
+        finally:
+            process.kill()
+
+
 def test_low_rate_bounds_each_entry(cluster):
     client = cluster.connect_client()
     for index in range(5):
