@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <charconv>
 
 #include "cli/command.h"
@@ -35,6 +36,14 @@ Result<PositionRange> parse_range(std::string_view option_name, std::string_view
                     option_name, text);
 }
 
+Status audit_declaration(const Config& config, const std::string& declaration) {
+  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
+  const auto answers =
+      client->call_all(config.replicas, "declare_archive", {{"detail", declaration}}, 1s);
+  if (std::ranges::any_of(answers, &Result<nlohmann::json>::is_ok)) return {};
+  return make_error("no replica of {} has recorded it", config.path);
+}
+
 Status run_declare_archive(const DeclareArchiveArguments& arguments) {
   const bool is_own = arguments.own_range.has_value();
   if (is_own == arguments.absent_range.has_value())
@@ -44,7 +53,6 @@ Status run_declare_archive(const DeclareArchiveArguments& arguments) {
       parse_range(is_own ? "--own" : "--absent",
                   arguments.own_range.value_or(arguments.absent_range.value_or(""))));
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
-  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   const auto file_system = create_posix_file_system();
   CIDREL_ASSIGN_OR_RETURN(
       const uint64_t log_id,
@@ -56,8 +64,9 @@ Status run_declare_archive(const DeclareArchiveArguments& arguments) {
       fmt::format("declared the positions {} to {} of the archived log {:016x} as {}", range.first,
                   range.last, log_id, is_own ? "its own" : "intentionally absent");
   fmt::print("{}\n", declaration);
-  // For the audit log. A restore may need the declaration after all replicas are lost.
-  std::ignore = client->call_all(config.replicas, "declare_archive", {{"detail", declaration}}, 1s);
+  // A restore may need the declaration after the replicas and their keys are lost.
+  if (const Status status = audit_declaration(config, declaration); !status)
+    fmt::print(stderr, "warning: it has no audit event: {}\n", status.get_error().message);
   return {};
 }
 

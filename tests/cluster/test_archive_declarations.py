@@ -59,14 +59,13 @@ def test_declared_gap_is_trimmed_for_clients_and_tools(start_cluster, tmp_path):
         result = run_cidrel("declare-archive", "--config", cluster.config_path, *arguments,
                             check=False)
         assert result.returncode == 1 and message in result.stderr
-    keyless_config_path = shutil.copy(cluster.config_path, tmp_path / "keyless.toml")
-    result = run_cidrel("declare-archive", "--config", keyless_config_path,
-                        "--absent", f"{first}-{end - 1}", check=False)
-    assert result.returncode == 1 and "cluster.keys" in result.stderr
     assert f"{first} to {end - 1}" in run_suggested_command(cluster,
                                                             read_final_answer(cluster, first))
     wait_until(lambda: f"declare_archive: ok; declared the positions {first} to {end - 1} "
                in cluster.read_log("replica-0"))
+    keyless_config_path = shutil.copy(cluster.config_path, tmp_path / "keyless.toml")
+    assert "no audit event" in run_cidrel("declare-archive", "--config", keyless_config_path,
+                                          "--absent", f"{first}-{end - 1}").stderr
     assert read_final_answer(cluster, 500).startswith(
         f"TRIMMED the oldest stored position is {end},")
     assert read_final_answer(cluster, first - 1)[0][0] == first - 1
