@@ -5,5 +5,6 @@
 - **Cause:** The settings were only parsed before they were saved.
 - **Fix:** They first pass the port and memory checks of `config check`, and the TLS files must load.
   A tester model later found that the archive's settings were still saved unchecked. They now pass its check too.
-- **Limits:** A setting that only a replica's stored data contradicts is still saved.
-- **Test:** `test_unusable_setting_is_not_saved`.
+  A setting that only stored data contradicts makes a node exit. The command then stops the others, and restores the file.
+- **Test:** `test_unusable_setting_is_not_saved`, and `test_setting_that_the_stored_data_contradicts_is_not_kept`, which fails
+  without the fix.

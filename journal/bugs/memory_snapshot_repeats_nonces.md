@@ -11,3 +11,4 @@
 - **Limit:** A TLS connection that is open in the snapshot, if both copies write to it. TLS derives each nonce from the
   record's number, and a process cannot tell that it was resumed, so no fix is possible with standard clients.
   `CopiesOfATlsConnectionShareKeyStreamsOnlyForRecordsAfterTheSnapshot` tests the extent.
+  `KnownIssueCopiesOfAnOpenTlsConnectionRepeatAKeyStream` is the expected failure.

@@ -10,3 +10,4 @@
   Refusing attempts beyond a count for each address refuses the right one too. A short fast hash as a filter speeds up
   guessing by the same factor by which it shortens the delay.
 - **Test:** `test_wrong_passwords_from_the_same_address_do_not_prevent_a_login`: the delay is the only effect.
+  `test_wrong_passwords_from_the_same_address_do_not_delay_a_login` has the bound of five hashes, as an expected failure.

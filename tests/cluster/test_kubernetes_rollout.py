@@ -19,7 +19,7 @@ pytestmark = [
     pytest.mark.release_only,
     pytest.mark.skipif(
         not all(map(shutil.which, PROGRAM_NAMES)),
-        reason="needs the programs of a Kubernetes control plane")]
+        reason="needs kube-apiserver, kube-controller-manager, etcd and kubectl")]
 POD_NAMES = [f"replica-{index}" for index in range(5)]
 
 

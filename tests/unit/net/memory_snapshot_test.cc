@@ -1,6 +1,6 @@
 // A fork stands for a memory snapshot that is resumed twice.
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -69,6 +69,19 @@ TEST(MemorySnapshotTest, CopiesOfATlsConnectionShareKeyStreamsOnlyForRecordsAfte
               }),
               !is_first_record_earlier);
   }
+}
+
+// An expected failure: see journal/bugs/memory_snapshot_repeats_nonces.md.
+TEST(MemorySnapshotTest, KnownIssueCopiesOfAnOpenTlsConnectionRepeatAKeyStream) {
+  const auto socket = *UdpSocket::open(get_ephemeral_address());
+  TlsRecordLayer layer(
+      {.cipher_suite = 0x1301, .read_secret = Bytes(32, 'r'), .write_secret = Bytes(32, 'w')});
+  const bool is_repeated = repeats_key_stream([&](const SocketAddress& address, ByteView message) {
+    Bytes record;
+    layer.encrypt_output(message, record);
+    socket->send_datagrams({&address, 1}, record, record.size());
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_repeated), "is_repeated");
 }
 
 }  // namespace

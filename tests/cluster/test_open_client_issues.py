@@ -1,0 +1,77 @@
+"""Open bugs of logins and retries."""
+
+import contextlib
+import select
+import shutil
+import socket
+
+import pytest
+
+from harness import wait_until
+from resp_client import RespClient, encode_command
+from test_backup import copy_key, restore_replicas
+from test_client_security import format_user, hash_password
+from test_known_deployment_issues import KnownIssue
+
+pytestmark = pytest.mark.release_only
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="only the slow hash tells them apart")
+def test_wrong_passwords_from_the_same_address_do_not_delay_a_login(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    with cluster.config_path.open("a") as file:
+        file.write(format_user("default", hash_password("right"), "admin"))
+    cluster.run_with_config("reload")
+    port = cluster.get_client_port()
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(socket.create_connection(("127.0.0.1", port), timeout=60))
+                   for _ in range(20)]
+        # The proxy reads both commands at once, so the first reply shows that AUTH is queued.
+        for index, client in enumerate(clients):
+            client.sendall(encode_command("LOG.TAIL") + encode_command("AUTH", f"wrong-{index}"))
+        for client in clients:
+            with client.makefile("rb", buffering=0) as replies:
+                assert replies.readline().startswith(b"-NOAUTH")
+        assert stack.enter_context(RespClient(port)).call_command("AUTH", "right") == "OK"
+        refusal_count = len(select.select(clients, [], [], 0)[0])
+        if refusal_count > 5:
+            raise KnownIssue(f"the login waited for the hashes of {refusal_count} wrong passwords")
+
+
+def append_entry(client):
+    return client.call_command("LOG.APPEND", client.call_command("LOG.TAIL"), "x")[0]
+
+
+def append_until_expiry(client, request_id):
+    """Ends at most 20 writes after the expiry."""
+    def has_expired():
+        for _ in range(20):
+            append_entry(client)
+        return client.call_command("REQUEST.GET", request_id) is None
+
+    wait_until(has_expired)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a SINCE carries no log_id")
+def test_since_of_a_replaced_log_cancels_no_committed_write(start_cluster, tmp_path):
+    options = "--replicas", 1, "--proxies", 1, "--set=dedup.retention_commands=60"
+    source = start_cluster(*options)
+    with RespClient(source.get_client_port()) as client:
+        client.call_command("LEDGER.CREDIT", "deposit", "alice", 10)
+        append_until_expiry(client, "deposit")  # So the backup has the retention limit.
+        source.run_with_config("backup", "--to", tmp_path / "backup")
+        since = max(append_entry(client) for _ in range(50))
+
+    target = start_cluster(*options)
+    target.stop()
+    shutil.rmtree(target.directory / "data")
+    copy_key(tmp_path / "backup/request-id.key", target)
+    restore_replicas(target, "--from", tmp_path / "backup")
+    target.start()
+    with RespClient(target.get_client_port()) as client:
+        debit_reply = client.call_command("LEDGER.DEBIT", "payment", "alice", 1)
+        append_until_expiry(client, "payment")
+        reply = client.call_command("REQUEST.CANCEL", "payment", "SINCE", since)
+    if isinstance(reply, list) and reply[1] == b"cancelled":
+        raise KnownIssue(f"the debit got {debit_reply}, and its cancellation {reply}")
+    assert "FORGOTTEN" in str(reply)
