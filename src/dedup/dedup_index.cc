@@ -444,6 +444,10 @@ void DedupIndex::set_run_alignment(uint64_t step) {
   implementation_->merges.set_run_alignment(step);
 }
 
+void DedupIndex::set_min_free_bytes(uint64_t byte_count) {
+  implementation_->merges.set_min_free_bytes(byte_count);
+}
+
 void DedupIndex::set_periods(std::shared_ptr<const IdPeriods> periods) {
   implementation_->context.set_periods(std::move(periods));
   // Their collisions follow the old rule.

@@ -109,6 +109,8 @@ class DedupIndex {
   // No further run gets records on both sides of a multiple of `step`, unless that is 0. So no
   // lookup waits for a read to compare a collision with such a threshold.
   void set_run_alignment(uint64_t step);
+  // A merge is given up when it would leave less of the disk free.
+  void set_min_free_bytes(uint64_t byte_count);
 
   // For the later calls of prepare_lookups(). The change may be speculative, and affects no period
   // that ends before a sealed record. Once a retired period's runs are split, no lookup waits for a

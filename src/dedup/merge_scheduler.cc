@@ -22,6 +22,14 @@ uint64_t get_min_merged_count(const DedupOptions& options, uint32_t tier) {
   return uint64_t{feeds_last_tier ? 2U : 1U} << get_tier_size_bits(options, tier);
 }
 
+Status check_free_space(const BackgroundContext& context, uint64_t byte_count) {
+  CIDREL_ASSIGN_OR_RETURN(const DiskSpace space,
+                          context.get_file_system().get_space(context.get_directory()));
+  if (space.available_bytes >= byte_count) return {};
+  return make_system_error(ENOSPC, "a merge needs {} free bytes, and has {}", byte_count,
+                           space.available_bytes);
+}
+
 }  // namespace
 
 struct MergeScheduler::StepResult {
@@ -39,7 +47,7 @@ struct MergeScheduler::Job {
   std::optional<RunMerger> merger;
   std::optional<DedupFile> damaged_input;
 
-  Status open(const BackgroundContext& context) {
+  Status open(const BackgroundContext& context, uint64_t min_free_bytes) {
     uint64_t input_bytes = 0;
     for (const auto& run : inputs) {
       input_bytes += run->get_file().digest.size;
@@ -50,12 +58,9 @@ struct MergeScheduler::Job {
       }
     }
     // A merge can wait, so it leaves free space for the writes that cannot.
+    CIDREL_RETURN_IF_ERROR(
+        check_free_space(context, input_bytes + std::max(input_bytes, min_free_bytes)));
     FileSystem& file_system = context.get_file_system();
-    CIDREL_ASSIGN_OR_RETURN(const DiskSpace space, file_system.get_space(context.get_directory()));
-    if (space.available_bytes < 2 * input_bytes) {
-      return make_system_error(ENOSPC, "a merge of {} bytes has {} free bytes", input_bytes,
-                               space.available_bytes);
-    }
     const uint32_t block_bytes = context.get_options().get_block_bytes(output_tier);
     std::vector<RunWriter> writers;
     for (const auto& [name, selection] : outputs) {
@@ -72,9 +77,11 @@ struct MergeScheduler::Job {
     return {};
   }
 
-  StepResult run_step(const BackgroundContext& context) {
-    if (const Status status = merger ? Status() : open(context); !status)
-      return {status.get_error()};
+  StepResult run_step(const BackgroundContext& context, uint64_t min_free_bytes) {
+    // Clients' writes may take the space that the merge had at its start.
+    const Status status =
+        merger ? check_free_space(context, min_free_bytes) : open(context, min_free_bytes);
+    if (!status) return {status.get_error()};
     Result<bool> is_complete = merger->merge_step(context.get_options().merge_step_bytes);
     damaged_input = merger->get_damaged_input();
     return {std::move(is_complete), merger->take_runs()};
@@ -275,9 +282,8 @@ void MergeScheduler::update_backlog() {
 void MergeScheduler::submit_step(uint32_t tier) {
   context_.submit(
       *runner_,
-      [&context = std::as_const(context_), job = tiers_[tier].job] {
-        return job->run_step(context);
-      },
+      [&context = std::as_const(context_), job = tiers_[tier].job,
+       min_free_bytes = min_free_bytes_] { return job->run_step(context, min_free_bytes); },
       [this, tier](const StepResult& result) { finish_step(tier, result); },
       [this](const StepResult& result) {
         for (const auto& run : result.runs) context_.retire_unused_run(run);

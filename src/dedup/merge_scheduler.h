@@ -29,6 +29,8 @@ class MergeScheduler {
   void set_size_limit(uint64_t record_count) { size_limit_ = record_count; }
   // See DedupIndex::set_run_alignment().
   void set_run_alignment(uint64_t step) { run_alignment_ = step; }
+  // See DedupIndex::set_min_free_bytes().
+  void set_min_free_bytes(uint64_t byte_count) { min_free_bytes_ = byte_count; }
   // Returns the last position that a run with a record at `position` may have.
   Position get_run_boundary(Position position) const;
   // The context's tasks have been cancelled.
@@ -73,6 +75,7 @@ class MergeScheduler {
   std::array<TierState, kTierCount> tiers_;
   uint64_t size_limit_ = UINT64_MAX;
   uint64_t run_alignment_ = 0;
+  uint64_t min_free_bytes_ = 0;
   uint64_t merged_bytes_ = 0;
   uint64_t step_count_ = 0;
   IoBacklog backlog_;

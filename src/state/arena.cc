@@ -58,8 +58,10 @@ Arena::Reference Arena::allocate(size_t size) {
     return block;
   }
   const uint64_t alignment = units > kLinearClassCount ? kCacheLineBytes / kUnitBytes : 1;
-  if (free_unit_count_ > (next_unit_ - skipped_units_) / 16) {
-    merge_free_blocks();
+  if (is_merge_due()) {
+    // Many for each allocation, so that few blocks are split before their neighbors have joined
+    // them.
+    merge_free_blocks(64);
     if (const std::optional<uint64_t> block = free_units_.take_units(units, alignment)) {
       free_unit_count_ -= units;
       return *block;
@@ -93,14 +95,27 @@ Arena::Reference Arena::pop_free_block(size_t size_class) {
   return block;
 }
 
-void Arena::merge_free_blocks() {
-  // Many for each allocation, so that few blocks are split before their neighbors have joined them.
-  constexpr size_t kMaxBlockCount = 64;
+void Arena::merge_free_blocks(size_t max_block_count) {
   size_t block_count = 0;
   for (size_t size_class = 1; size_class < free_lists_.size(); ++size_class) {
-    for (; block_count < kMaxBlockCount && free_lists_[size_class] != 0; ++block_count) {
+    for (; block_count < max_block_count && free_lists_[size_class] != 0; ++block_count) {
       free_units_.add_units(pop_free_block(size_class), get_class_units(size_class));
     }
+  }
+}
+
+void Arena::release_free_pages() {
+  if (!is_merge_due()) return;
+  merge_free_blocks(32'768);
+  // Smaller ranges would take too many system calls.
+  constexpr uint64_t kRangeUnits = 4 * kPageBytes / kUnitBytes;
+  released_chunk_index_ = (released_chunk_index_ + 1) % chunks_.size();
+  const uint64_t end_unit = (released_chunk_index_ + 1) * kUnitsPerChunk;
+  for (uint64_t unit = end_unit - kUnitsPerChunk; unit < end_unit; unit += kRangeUnits) {
+    const uint64_t first_unit = unit;
+    while (unit < end_unit && free_units_.has_units(unit, kRangeUnits)) unit += kRangeUnits;
+    if (unit > first_unit)
+      madvise(resolve(first_unit), (unit - first_unit) * kUnitBytes, MADV_DONTNEED);
   }
 }
 

@@ -30,7 +30,7 @@ class MemoryChunk {
 
 // Allocates blocks that 35 bits address, so that a slot of the state table takes 8 bytes. Freed
 // blocks are reused within their size class. Once a sixteenth is free, they are also merged and
-// split for other sizes. Memory returns to the system only on destruction.
+// split for other sizes. Memory returns to the system only on request.
 class Arena {
  public:
   using Reference = uint64_t;  // Its low 32 bits are never 0.
@@ -54,6 +54,10 @@ class Arena {
   uint64_t get_live_bytes() const { return live_bytes_; }
   uint64_t get_footprint_bytes() const { return (next_unit_ - skipped_units_) * kUnitBytes; }
 
+  // Once a sixteenth is free, returns the free pages of the next chunk to the system. It takes
+  // milliseconds, and so do the faults of their next use.
+  void release_free_pages();
+
   // The owner may supply the next chunk with its pages touched, so that growth takes no fault.
   bool needs_spare_chunk() const;
   void set_spare_chunk(std::shared_ptr<MemoryChunk> chunk) { spare_chunk_ = std::move(chunk); }
@@ -63,8 +67,9 @@ class Arena {
 
   // Returns 0 if the list is empty.
   Reference pop_free_block(size_t size_class);
-  // Moves some blocks from `free_lists_` to `free_units_`.
-  void merge_free_blocks();
+  bool is_merge_due() const { return free_unit_count_ > (next_unit_ - skipped_units_) / 16; }
+  // Moves up to `max_block_count` blocks from `free_lists_` to `free_units_`.
+  void merge_free_blocks(size_t max_block_count);
 
   std::vector<std::shared_ptr<MemoryChunk>> chunks_;
   std::vector<char*> chunk_addresses_;
@@ -75,7 +80,8 @@ class Arena {
   uint64_t live_bytes_ = 0;
   std::array<Reference, 80> free_lists_{};  // A free block starts with the next one's reference.
   FreeUnitMap<kUnitsPerChunk> free_units_;
-  uint64_t free_unit_count_ = 0;  // In `free_lists_` and `free_units_`.
+  size_t released_chunk_index_ = 0;  // By the last release_free_pages().
+  uint64_t free_unit_count_ = 0;     // In `free_lists_` and `free_units_`.
 };
 
 }  // namespace cidrel

@@ -698,7 +698,7 @@ void Executor::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"state_records", "Records in the state table: accounts and open holds."},
                  static_cast<double>(table_->get_record_count()));
   sink.add_gauge({"state_memory_bytes", "Memory of the state table."},
-                 static_cast<double>(table_->get_arena().get_footprint_bytes()));
+                 static_cast<double>(table_->get_memory_bytes()));
 }
 
 }  // namespace cidrel

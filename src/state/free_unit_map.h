@@ -45,6 +45,15 @@ class FreeUnitMap {
     return std::nullopt;
   }
 
+  // Whether all units of a range within one chunk are free. Both arguments are multiples of 64.
+  bool has_units(uint64_t first_unit, uint64_t unit_count) const {
+    const uint64_t chunk_index = first_unit / kChunkUnits;
+    if (chunk_index >= chunks_.size() || chunks_[chunk_index].empty()) return false;
+    const uint64_t* words = &chunks_[chunk_index][first_unit % kChunkUnits / kWordBits];
+    return std::all_of(words, words + unit_count / kWordBits,
+                       [](uint64_t word) { return word == UINT64_MAX; });
+  }
+
  private:
   static constexpr uint64_t kWordBits = 64;
   static constexpr uint64_t kMaxSearchSteps = 256;

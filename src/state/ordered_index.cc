@@ -32,6 +32,12 @@ void OrderedIndex::take_keys(OrderedIndex& other) {
   }
 }
 
+uint64_t OrderedIndex::get_memory_bytes() const {
+  uint64_t key_count = 0;
+  for (const Shard& shard : shards_) key_count += shard.size();
+  return key_count * sizeof(Shard::value_type) * 4 / 3;
+}
+
 std::vector<OrderedIndex::Entry> OrderedIndex::list_entries(uint64_t max_rank,
                                                             size_t max_count) const {
   struct Cursor {

@@ -23,6 +23,8 @@ class OrderedIndex {
   void take_keys(OrderedIndex& other);
   // The first `max_count` entries whose rank is at most `max_rank`.
   std::vector<Entry> list_entries(uint64_t max_rank, size_t max_count) const;
+  // An estimate, for nodes that are three quarters full.
+  uint64_t get_memory_bytes() const;
 
  private:
   using Shard = absl::btree_map<OrderedKey, KeyHash>;

@@ -67,6 +67,10 @@ StateTable::StateTable(std::vector<std::unique_ptr<StateTable>> parts)
 
 StateTable::~StateTable() = default;
 
+uint64_t StateTable::get_memory_bytes() const {
+  return arena_.get_footprint_bytes() + ordered_index_->get_memory_bytes();
+}
+
 std::vector<ByteView> StateTable::list_ordered(uint64_t max_rank, size_t max_count) const {
   const auto entries = ordered_index_->list_entries(max_rank, max_count);
   for (const auto& [key, hash] : entries) prefetch_bucket(hash);

@@ -75,6 +75,8 @@ class StateTable {
   // depends on the batches, so a replay of the history can reproduce only this hash.
   Hash128 get_replayable_hash() const { return hash_ - superseded_hash_; }
   uint64_t get_record_count() const { return record_count_; }
+  // The arena's footprint, and the index of the ordered keys.
+  uint64_t get_memory_bytes() const;
   Arena& get_arena() { return arena_; }
   const Arena& get_arena() const { return arena_; }
 

@@ -52,6 +52,7 @@ class CheckpointExchange {
     is_log_empty_ = is_log_empty;
   }
   void cancel_transfer();
+  void set_min_free_bytes(uint64_t byte_count) { transfer_.set_min_free_bytes(byte_count); }
   uint64_t get_transferred_bytes() const { return transfer_.get_transferred_bytes(); }
   // Call it periodically.
   void run_maintenance(MonotonicTime now, const LocalState& state);

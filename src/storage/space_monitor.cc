@@ -59,21 +59,25 @@ SpaceMonitor::SpaceMonitor(const StorageOptions& options, FileSystem& file_syste
   apply_measurement(measure_());
 }
 
-void SpaceMonitor::start_measurement(MonotonicTime now, const Arena& arena,
+void SpaceMonitor::start_measurement(MonotonicTime now, const StateTable& table,
                                      const DedupIndex& index) {
-  // Free blocks count too, because only records of the same size can reuse them.
+  const Arena& arena = table.get_arena();
   const uint64_t table_bytes = arena.get_footprint_bytes();
   table_capacity_.update(subtract_saturating(Arena::kCapacityBytes, table_bytes), 4 * kGibibyte);
   index_capacity_.update(index.count_free_records(), index.get_shard_capacity() / 16);
   if (const uint64_t limit = options_.state_memory_bytes; limit != 0) {
-    const uint64_t state_bytes = table_bytes + index.get_run_memory_bytes();
+    // Free blocks may be too small for any later record, so only a bounded part counts as
+    // available.
+    const uint64_t reusable_bytes = std::min(table_bytes - arena.get_live_bytes(), limit / 16);
+    const uint64_t state_bytes =
+        table.get_memory_bytes() - reusable_bytes + index.get_run_memory_bytes();
     // A reserve on top of the limit puts the warning at five eighths of it.
     state_limit_.update(subtract_saturating(limit + limit / 8, state_bytes), limit / 8);
     // After a restart with a lower limit, a state that does not grow still serves reads.
     if (!loaded_bytes_) loaded_bytes_ = state_bytes;
     const uint64_t max_bytes =
         std::max(limit, *loaded_bytes_) + std::max(kMinStateOvershootBytes, limit / 32);
-    const bool is_overgrown = state_bytes > max_bytes && memory_.level != SpaceLevel::kSufficient;
+    const bool is_overgrown = state_bytes > max_bytes && is_memory_low();
     if (!std::exchange(is_state_overgrown_, is_overgrown) && is_overgrown) {
       log_event(LogLevel::kError, "space_exhausted",
                 "execution stops, because the state has {} bytes and its share of the memory limit "
@@ -128,10 +132,9 @@ bool SpaceMonitor::has_space() const {
          pending_merge_bytes_ <= get_usable_disk_bytes();
 }
 
-bool SpaceMonitor::is_worth_freeing(uint64_t byte_count) const {
-  if (disk_.level == SpaceLevel::kExhausted || inodes_.level == SpaceLevel::kExhausted)
-    return byte_count > 0;
-  return disk_.level == SpaceLevel::kLow && byte_count > disk_.reserve_bytes / 8;
+uint64_t SpaceMonitor::get_max_obsolete_bytes() const {
+  if (disk_.level == SpaceLevel::kExhausted || inodes_.level == SpaceLevel::kExhausted) return 0;
+  return disk_.level == SpaceLevel::kLow ? disk_.reserve_bytes / 8 : UINT64_MAX;
 }
 
 std::string SpaceMonitor::describe_shortage() const {

@@ -11,7 +11,7 @@
 #include "dedup/dedup_index.h"
 #include "disk/file_system.h"
 #include "os/resource_usage.h"
-#include "state/arena.h"
+#include "state/state_table.h"
 #include "storage/checkpoint/storage_options.h"
 #include "storage/space_forecast.h"
 
@@ -33,8 +33,8 @@ class SpaceMonitor {
   SpaceMonitor(const StorageOptions& options, FileSystem& file_system, std::string directory,
                MemoryProbe probe_memory, TaskRunner& runner);
 
-  // Starts a measurement, unless one is under way. `arena` is that of the state table.
-  void start_measurement(MonotonicTime now, const Arena& arena, const DedupIndex& index);
+  // Starts a measurement, unless one is under way.
+  void start_measurement(MonotonicTime now, const StateTable& table, const DedupIndex& index);
 
   // Writes are refused while they would take the space that a running merge needs yet.
   void set_pending_merge_bytes(uint64_t byte_count) { pending_merge_bytes_ = byte_count; }
@@ -45,8 +45,9 @@ class SpaceMonitor {
   // Whether the state has grown far beyond its share, and memory is low. The writes of a majority
   // with more memory cause that.
   bool is_state_overgrown() const { return is_state_overgrown_; }
-  // Whether obsolete files of `byte_count` bytes should not wait for the next checkpoint.
-  bool is_worth_freeing(uint64_t byte_count) const;
+  bool is_memory_low() const { return memory_.level != SpaceLevel::kSufficient; }
+  // More than this many bytes of obsolete files or records should be freed at once.
+  uint64_t get_max_obsolete_bytes() const;
   // Names the low and exhausted resources with their values, or is empty.
   std::string describe_shortage() const;
   uint64_t get_disk_reserve_bytes() const { return disk_.reserve_bytes; }

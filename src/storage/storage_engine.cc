@@ -701,17 +701,27 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
   if (const uint64_t obsolete_bytes = store_->count_obsolete_published_bytes();
       lifecycle_ == StorageLifecycle::kServing && !transferred_ &&
       checkpointer_.get_pending_count() == 0 &&
-      (space_monitor_.is_worth_freeing(obsolete_bytes) ||
+      (obsolete_bytes > space_monitor_.get_max_obsolete_bytes() ||
        (obsolete_bytes > 0 && state_files_.lacks_space()))) {
     start_checkpoint();
   }
   if (transferred_ && is_obsolete(*transferred_)) drop_transferred_checkpoint();
   if (!is_state_loaded()) space_monitor_.reset_loaded_bytes();
-  space_monitor_.start_measurement(now, executor_.get_table().get_arena(), dedup_index_);
+  space_monitor_.start_measurement(now, executor_.get_table(), dedup_index_);
+  Arena& arena = executor_.get_table().get_arena();
+  if (space_monitor_.is_memory_low()) arena.release_free_pages();
+  // Background work leaves this part of the reserve to the write-ahead log and to checkpoints.
+  const uint64_t min_free_bytes = space_monitor_.get_disk_reserve_bytes() / 2;
+  dedup_index_.set_min_free_bytes(min_free_bytes);
+  exchange_.set_min_free_bytes(min_free_bytes);
   // A merge would compete with the load for the disk.
   if (has_table()) {
-    state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes(),
-                                 executor_.get_table().get_arena().get_live_bytes());
+    const MergeConditions conditions{
+        space_monitor_.get_usable_disk_bytes(), space_monitor_.get_max_obsolete_bytes(),
+        arena.get_live_bytes(),
+        published && published->summary.position == executor_.get_executed().position};
+    state_files_.start_due_merge(conditions);
+    if (state_files_.needs_checkpoint(conditions)) request_checkpoint();
   }
   space_monitor_.set_pending_merge_bytes(state_files_.get_pending_output_bytes());
 

@@ -249,17 +249,20 @@ Result<ChunkRecord> SegmentedLog::find_chunk(LogIndex index, uint64_t tolerance)
   return error;
 }
 
-std::optional<uint64_t> SegmentedLog::find_segment(LogIndex index) const {
+std::optional<uint64_t> SegmentedLog::find_segment(LogIndex index, bool includes_payloads) const {
   const Result<ChunkRecord> chunk = find_chunk(index, 0);
   if (!chunk || !read_page(index, index, 0)) return std::nullopt;
-  const auto start = find_record(chunk->sequence, 0);
+  WalSequence sequence = chunk->sequence;
+  if (includes_payloads)
+    sequence = std::min(sequence, PageBuilder(*chunk, index, index, 0).get_first_needed_sequence());
+  const auto start = find_record(sequence, 0);
   if (!start || !*start) return std::nullopt;
   return (*start)->number / blocks_per_segment_;
 }
 
 bool SegmentedLog::has_whole_files(LogIndex first_index, LogIndex last_index) const {
-  const std::optional<uint64_t> first = find_segment(first_index);
-  const std::optional<uint64_t> last = find_segment(last_index);
+  const std::optional<uint64_t> first = find_segment(first_index, /*includes_payloads=*/true);
+  const std::optional<uint64_t> last = find_segment(last_index, /*includes_payloads=*/false);
   if (!first || !last || *first > *last) return false;
   for (uint64_t segment = *first; segment <= *last; ++segment) {
     if (!sealed_segments_.is_intact(segment, blocks_per_segment_ * kWalBlockBytes)) return false;

@@ -72,8 +72,9 @@ class SegmentedLog final : public StoredLog {
   Result<Bookmark> find_last_bookmark() const;
   Result<ChunkRecord> find_chunk(LogIndex index, uint64_t tolerance) const;
   Result<std::optional<ChunkRecord>> find_chunk_at(Bookmark bookmark, uint64_t tolerance) const;
-  // Returns the segment in which the chunk of the entry starts, if the entry is readable.
-  std::optional<uint64_t> find_segment(LogIndex index) const;
+  // Returns the segment in which the chunk of the entry starts, or with `includes_payloads` the
+  // first record that the chunk refers to. Returns nothing unless the entry is readable.
+  std::optional<uint64_t> find_segment(LogIndex index, bool includes_payloads) const;
   // Passes blocks to `handler` until `is_finished` holds for the last one's bookmark.
   Status scan_blocks(BlockNumber first_block, uint64_t blocks_per_read, WalReplayHandler& handler,
                      const std::function<bool(Bookmark)>& is_finished) const;

@@ -42,27 +42,38 @@ void StateFileSet::reset(std::vector<CheckpointFile> files) {
 
 void StateFileSet::add_file(CheckpointFile file) { files_.push_back(std::move(file)); }
 
-void StateFileSet::start_due_merge(uint64_t usable_disk_bytes, uint64_t state_bytes) {
+bool StateFileSet::needs_checkpoint(const MergeConditions& conditions) const {
+  return !conditions.are_files_current && !is_merging_ && conditions.max_obsolete_bytes == 0 &&
+         conditions.state_bytes <= conditions.usable_disk_bytes &&
+         sum_file_sizes(files_) > conditions.state_bytes * 5 / 4;
+}
+
+void StateFileSet::start_due_merge(const MergeConditions& conditions) {
+  const uint64_t usable_disk_bytes = conditions.usable_disk_bytes;
   // Merges that keep up leave about this many files.
   const uint64_t usual_count = 2 * options_.merge_fan_in;
   backlog_.set_amount(is_merging_ ? std::max(files_.size(), usual_count) - usual_count : 0,
                       4 * usual_count);
   if (is_merging_ || has_damaged_file_) return;
   if (files_.empty()) return;
-  state_bytes = std::max<uint64_t>(state_bytes, 1);
+  const uint64_t state_bytes = std::max<uint64_t>(conditions.state_bytes, 1);
   // The oldest file is usually the output of the previous merge of all files.
-  const uint64_t full_bytes =
+  uint64_t full_bytes =
       file_bytes_per_state_byte_
           ? static_cast<uint64_t>(static_cast<double>(state_bytes) * *file_bytes_per_state_byte_)
           : files_.front().digest.size;
+  // A record takes less space in a file than in memory.
+  if (conditions.are_files_current) full_bytes = std::min(full_bytes, state_bytes);
   const auto estimate_output = [&](MergePlan plan) {
     const auto inputs = std::span(files_).subspan(plan.begin, plan.end - plan.begin);
     return std::min(sum_file_sizes(inputs), full_bytes);
   };
-  const bool is_last_chance = files_.size() > 1 && usable_disk_bytes < full_bytes * 3 / 2 &&
-                              sum_file_sizes(files_) > full_bytes * 5 / 4;
-  MergePlan plan = is_last_chance ? MergePlan{0, std::min(files_.size(), kMaxMergeInputs)}
-                                  : plan_merge(files_, options_.merge_fan_in);
+  const uint64_t file_bytes = sum_file_sizes(files_);
+  const bool is_due_early = files_.size() > 1 && file_bytes > full_bytes * 5 / 4 &&
+                            (usable_disk_bytes < full_bytes * 3 / 2 ||
+                             file_bytes - full_bytes > conditions.max_obsolete_bytes);
+  MergePlan plan = is_due_early ? MergePlan{0, std::min(files_.size(), kMaxMergeInputs)}
+                                : plan_merge(files_, options_.merge_fan_in);
   lacks_space_ = estimate_output(plan) > usable_disk_bytes;
   // A smaller merge would take the space that the removal of obsolete files is about to free.
   if (lacks_space_ && estimate_output(plan) <= usable_disk_bytes + store_.count_retired_bytes())

@@ -25,6 +25,13 @@ struct MergePlan {
 // state at most. `fan_in` is at least 4.
 MergePlan plan_merge(std::span<const CheckpointFile> files, size_t fan_in);
 
+struct MergeConditions {
+  uint64_t usable_disk_bytes = 0;
+  uint64_t max_obsolete_bytes = UINT64_MAX;  // See SpaceMonitor.
+  uint64_t state_bytes = 0;                  // The memory of the live records.
+  bool are_files_current = false;            // They hold exactly those records.
+};
+
 // The state files of the live state, which it merges in the background. Not thread-safe.
 class StateFileSet {
  public:
@@ -38,9 +45,11 @@ class StateFileSet {
   // Retires the current files.
   void reset(std::vector<CheckpointFile> files);
 
-  // Starts the largest due merge whose output should fit in `usable_disk_bytes`. `state_bytes` is
-  // the size of the live records. A merge of all files is due early if it would not fit later.
-  void start_due_merge(uint64_t usable_disk_bytes, uint64_t state_bytes);
+  // Starts the largest due merge whose output should fit on the disk. A merge of all files is due
+  // early if it would not fit later, or if the disk needs the space that it frees.
+  void start_due_merge(const MergeConditions& conditions);
+  // Whether the files lack changes without which no merge is known to free space that is needed.
+  bool needs_checkpoint(const MergeConditions& conditions) const;
   // Whether the last call has postponed a merge for lack of space.
   bool lacks_space() const { return lacks_space_; }
   // What the running merge is expected to write yet.

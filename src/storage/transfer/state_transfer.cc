@@ -26,6 +26,16 @@ void keep_local_inherited_ranges(const History& history, Position local_position
   manifest.branches.append_branches({.commit_epoch = history.get_branches(local).commit_epoch});
 }
 
+Status check_disk_space(CheckpointStore& store, uint64_t missing_bytes, uint64_t min_free_bytes) {
+  const Result<DiskSpace> space = store.get_file_system().get_space(store.get_directory());
+  if (!space || space->available_bytes >= std::min(missing_bytes, min_free_bytes)) return {};
+  return Error{
+      fmt::format("the checkpoint needs {} more bytes beside the previous one, but the disk "
+                  "has {}; add space, or empty this replica's data directory",
+                  missing_bytes, space->available_bytes),
+      ENOSPC};
+}
+
 }  // namespace
 
 StateTransfer::StateTransfer(DownloadEnvironment environment, History& history,
@@ -248,9 +258,15 @@ void StateTransfer::start_file_step(Worker& worker) {
   } else {
     rate_limiter_.add_bytes(chunk_bytes);
   }
+  // The first step finds out how much of the file an earlier round has copied.
+  const uint64_t min_free_bytes = worker.offset > 0 ? min_free_bytes_ : 0;
   submit(
       worker,
-      [download = worker.download, chunk] { return download->download_step(std::move(*chunk)); },
+      [&store = environment_.store, download = worker.download, chunk, min_free_bytes,
+       missing_bytes = progress_.missing_bytes]() -> Result<bool> {
+        CIDREL_RETURN_IF_ERROR(check_disk_space(store, missing_bytes, min_free_bytes));
+        return download->download_step(std::move(*chunk));
+      },
       [this, &worker, chunk_bytes](bool is_complete) {
         const uint64_t offset = worker.download->get_offset();
         const uint64_t byte_count = std::min(chunk_bytes, offset - worker.offset);

@@ -49,6 +49,8 @@ class StateTransfer {
   void request(TransferRequest request);
   // Stops the transfer. Its staged files remain for a later one.
   void cancel();
+  // A download leaves this much of the disk free, unless all of its files fit.
+  void set_min_free_bytes(uint64_t byte_count) { min_free_bytes_ = byte_count; }
   // Starts to remove the staged files. Returns false if they may still be in use.
   bool remove_staged_files();
 
@@ -116,6 +118,7 @@ class StateTransfer {
   RateLimiter rate_limiter_;
   std::optional<FetchedCheckpoint> fetched_;
   TransferProgress progress_;
+  uint64_t min_free_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t bytes_without_history_ = 0;  // Of `received_bytes_`.
   uint64_t finished_count_ = 0;

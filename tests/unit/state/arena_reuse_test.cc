@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstring>
@@ -48,6 +49,25 @@ TEST_F(ArenaReuseTest, FreedMemoryServesSmallerAndLargerBlocks) {
     EXPECT_LT(arena_.get_footprint_bytes(), kTotalBytes * 9 / 8) << size;
     while (!blocks_.empty()) free_random_block();
   }
+}
+
+TEST_F(ArenaReuseTest, ReleasesOnlyTheFreePages) {
+  constexpr size_t kBlockCount = 40'000;
+  std::vector<Arena::Reference> references;
+  for (size_t count = 0; count < kBlockCount; ++count) {
+    references.push_back(arena_.allocate(400));
+    std::memset(arena_.resolve(references.back()), 1, 400);
+    if (count % 1000 == 0) allocate_block(100);
+  }
+  for (const Arena::Reference reference : references) arena_.free(reference, 400);
+  for (int call = 0; call < 2; ++call) arena_.release_free_pages();
+
+  std::vector<unsigned char> pages(kBlockCount * 400 / 4096);
+  ASSERT_EQ(mincore(arena_.resolve(0), pages.size() * 4096, pages.data()), 0);
+  EXPECT_LT(std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; }),
+            pages.size() / 4);
+  for (size_t count = 0; count < 1000; ++count) allocate_block(400);
+  while (!blocks_.empty()) free_random_block();
 }
 
 TEST_F(ArenaReuseTest, BlocksOfRandomSizesNeverOverlap) {

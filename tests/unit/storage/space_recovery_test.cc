@@ -70,6 +70,77 @@ TEST_F(SpaceRecoveryTest, AllFilesAreMergedWhileTheOutputStillFits) {
   EXPECT_EQ(list_checkpoint_files("state-").size(), 1);
 }
 
+// The parameter is whether a checkpoint has the releases before the disk is exhausted.
+class ShrunkStateTest : public SpaceRecoveryTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, ShrunkStateTest, testing::Bool());
+
+TEST_P(ShrunkStateTest, ExhaustedDiskFreesTheRecordsOfReleasedHolds) {
+  options.history.always_compress = true;
+  open_with_rare_checkpoints();
+  Bytes account;
+  for (uint64_t number = 0; number < 4; ++number)
+    account += fmt::format("{:016x}", compute_checksum(encode_values(number)));
+  commit_line(fmt::format("LEDGER.CREDIT credit {} 1000000", account));
+  const auto commit_for_each_hold = [&](const auto& format_line) {
+    for (int first = 0; first < 8000; first += 100) {
+      Lines lines;
+      for (int number = first; number < first + 100; ++number) lines.push_back(format_line(number));
+      ASSERT_TRUE(commit_payload(
+          build_payload(commands, lines, {.known_position = storage->get_commit_position()})));
+    }
+  };
+  commit_for_each_hold(
+      [&](int number) { return fmt::format("LEDGER.HOLD h{} {} 1", number, account); });
+  write_checkpoint();
+  const double initial_bytes = get_metric("state_disk_bytes");
+  commit_for_each_hold([](int number) { return fmt::format("LEDGER.RELEASE r{0} h{0}", number); });
+  if (GetParam()) write_checkpoint();
+  limit_disk(kReserveBytes / 4);
+  run_for(1s);
+  EXPECT_LT(get_metric("state_disk_bytes"), initial_bytes / 10);
+  const double merged_bytes = get_metric("state_merge_bytes_total");
+  run_for(200ms);
+  EXPECT_EQ(get_metric("state_merge_bytes_total"), merged_bytes);
+}
+
+TEST_F(SpaceRecoveryTest, MergesOfRequestIdsLeaveHalfOfTheReserve) {
+  open_with_rare_checkpoints();
+  limit_disk(0);
+  for (uint64_t pass = 0; pass < 20; ++pass) credit_accounts(0, 20);
+  EXPECT_EQ(get_metric(R"(dedup_written_bytes_total{cause="merge"})"), 0);
+  limit_disk(kReserveBytes);
+  credit_accounts(0, 20);
+  EXPECT_GT(get_metric(R"(dedup_written_bytes_total{cause="merge"})"), 0);
+}
+
+TEST_F(SpaceRecoveryTest, IndexOfDueHoldsCountsAsMemory) {
+  ASSERT_TRUE(open_storage());
+  commit_line("LEDGER.CREDIT credit account 1000");
+  for (int number = 0; number < 100; ++number)
+    commit_line(fmt::format("LEDGER.HOLD h{0} account 1 EXPIRESAT {0}", number));
+  const double initial_bytes = get_metric("state_memory_bytes");
+  // The arena's footprint stays the same.
+  for (int number = 0; number < 100; ++number)
+    commit_line(fmt::format("LEDGER.RELEASE r{0} h{0}", number));
+  EXPECT_GE(initial_bytes - get_metric("state_memory_bytes"), 100 * sizeof(OrderedKey));
+}
+
+TEST_F(SpaceRecoveryTest, ReleasedHoldsEndTheExhaustionOfTheStatesShare) {
+  options.storage.state_memory_bytes = 200 << 10;
+  ASSERT_TRUE(open_storage());
+  commit_line("LEDGER.CREDIT credit account 1000000");
+  int hold_count = 0;
+  for (; storage->has_space(); ++hold_count) {
+    commit_line(fmt::format("LEDGER.HOLD h{} account 1", hold_count));
+    run_for(1ms);
+  }
+  for (int number = 0; number < hold_count / 4; ++number)
+    commit_line(fmt::format("LEDGER.RELEASE r{0} h{0}", number));
+  run_for(20ms);
+  EXPECT_TRUE(storage->has_space()) << storage->describe_shortage();
+}
+
 class OvergrownStateTest : public SpaceRecoveryTest {
  protected:
   OvergrownStateTest() {

@@ -196,6 +196,23 @@ TEST_F(StateTransferTest, WaitsWhileDiskIsFull) {
   expect_correct_state();
 }
 
+TEST_F(StateTransferTest, CheckpointThatDoesNotFitLeavesHalfOfTheReserve) {
+  local.options.storage.disk_reserve_bytes = get_checkpoint_bytes(1);
+  ASSERT_TRUE(local.open_storage());
+  local.storage->limit_history_gap(kMaxPosition, /*is_log_empty=*/true, kMaxPosition);
+  const uint64_t capacity = local.file_system.get_used_bytes() + get_checkpoint_bytes(1) * 3 / 4;
+  local.file_system.set_capacity(capacity);
+  bool has_explanation = false;
+  for (int step = 0; step < 200; ++step) {
+    ASSERT_FALSE(transfer_state(1ms));
+    has_explanation |= local.storage->describe_transfer().find("add space") != std::string::npos;
+  }
+  EXPECT_TRUE(has_explanation);
+  EXPECT_GT(capacity - local.file_system.get_used_bytes(), get_checkpoint_bytes(1) / 4);
+  local.file_system.set_capacity(capacity + get_checkpoint_bytes(1));
+  EXPECT_TRUE(transfer_state());
+}
+
 TEST_F(StateTransferTest, RemovesStagedFilesOnceLogReplayHasOvertakenIt) {
   limit_transfer_rate();
   disconnect_peer(2);

@@ -195,6 +195,26 @@ TEST_F(SegmentedLogTest, ReadSkipsTheRecordsBetweenPayloadsAndALateCommit) {
   EXPECT_EQ(read_entries(1, 2000, 200'000), 0);
 }
 
+TEST_F(SegmentedLogTest, WholeFilesIncludeThePayloadsBeforeALateCommit) {
+  for (uint64_t number = 1; number <= 2000; ++number) {
+    const OrderKey key = make_key(number);
+    log_->append_synced(key, pool_->intern(key.batch_id, make_payload(number)));
+  }
+  for (uint64_t number = 100; number <= 2000; number += 100) {
+    log_->advance_commit_point({number});
+    log_->index_committed_entries(view_);
+  }
+  commit_entries(1000);
+  publish_checkpoint();
+  ASSERT_TRUE(stored_->has_whole_files({1}, {2000}));
+  std::vector<std::string> sealed_paths = disk.list_files();
+  std::erase_if(sealed_paths,
+                [](const auto& path) { return path.find("through") == std::string::npos; });
+  disk.truncate_file(sealed_paths.at(10), kWalBlockBytes);
+  ASSERT_NE(read_entries(1, 2000), 0);
+  EXPECT_FALSE(stored_->has_whole_files({1}, {2000}));
+}
+
 TEST_F(SegmentedLogTest, PageSurvivesRestartWithoutCheckpoint) {
   commit_entries(40);
   append_page(100);
