@@ -171,10 +171,13 @@ class ExpirySession {
     CIDREL_ASSIGN_OR_RETURN(survey_, survey_proxies(arguments_.client, cluster_id_));
     const MonotonicTime now = read_monotonic_time();
     if (now >= next_survey_time_) expirer_.retry_stuck_holds();
-    // If only proxies without a clock answer, the last measurement remains the best one.
-    if (survey_.clock_count > 0) clock_correction_ = survey_.clock_correction;
+    // A proxy that is silent now may have contradicted the clock, or would.
+    const bool is_incomplete =
+        !survey_.is_clock_confirmed() && survey_.clients.size() < survey_.listed_count;
+    clock_correction_ = std::min(survey_.clock_correction, is_incomplete ? clock_correction_ : 0ns);
     const size_t contradiction_count = survey_.contradictions.size();
-    const bool is_undecided = contradiction_count > 0 && !survey_.is_clock_confirmed();
+    const bool is_undecided =
+        is_incomplete || (contradiction_count > 0 && !survey_.is_clock_confirmed());
     next_survey_time_ = now + (is_undecided ? kUndecidedSurveyInterval : kSurveyInterval);
     // Once the clock is confirmed, TickSource watches it, and a difference is the proxies' error.
     was_clock_confirmed_ |= survey_.is_clock_confirmed();

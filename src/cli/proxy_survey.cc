@@ -7,6 +7,7 @@
 
 #include "check/resp.h"
 #include "clock/software_clock.h"
+#include "config/config.h"
 
 namespace cidrel {
 namespace {
@@ -75,11 +76,17 @@ Result<ProxySurvey> survey_proxies(const bench::ClientOptions& options, std::str
   Result<bench::Endpoints> credentials = bench::load_credentials(options);
   if (!credentials) return Error{credentials.get_error().message, kRefusalErrorNumber};
 
+  credentials->cluster_id = cluster_id;
+  if (cluster_id.empty() && options.addresses.empty()) {
+    const Result<Config> config = load_config(options.config_path);
+    if (!config) return Error{config.get_error().message, kRefusalErrorNumber};
+    credentials->cluster_id = config->cluster_id;
+  }
+
   ProxySurvey survey{.listed_count = names->size()};
   std::vector<Error> errors;
   Duration min_offset{};
   for (const bench::ServerName& name : *names) {
-    credentials->cluster_id = cluster_id;
     Result<bench::BlockingClient> client = create_client(*credentials, name);
     const Result<std::optional<ClockOffset>> measurement =
         client ? measure_clock_offset(*client) : Error{client.get_error().message};
@@ -87,7 +94,7 @@ Result<ProxySurvey> survey_proxies(const bench::ClientOptions& options, std::str
       errors.push_back(measurement.get_error());
       continue;
     }
-    cluster_id = client->get_endpoints().cluster_id;
+    cluster_id = credentials->cluster_id = client->get_endpoints().cluster_id;
     survey.clients.push_back(*std::move(client));
     const std::optional<ClockOffset>& offset = *measurement;
     if (!offset) continue;

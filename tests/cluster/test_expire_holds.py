@@ -36,8 +36,9 @@ def format_address(port):
 
 
 @contextlib.contextmanager
-def start_expiry(*arguments):
+def start_expiry(*arguments, environment=None):
     with subprocess.Popen([BINARY, "expire-holds", *map(str, arguments)], text=True,
+                          env=environment,
                           stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         try:
             yield process
@@ -45,12 +46,15 @@ def start_expiry(*arguments):
             process.kill()
 
 
-def run_with_clock_offset(cluster, offset, *arguments):
+def create_offset_environment(offset):
     library_path = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
+    return {**os.environ, "LD_PRELOAD": str(library_path), "FAKETIME": offset,
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
+def run_with_clock_offset(cluster, offset, *arguments):
     return run_command(BINARY, "expire-holds", "--once", format_address(cluster.get_client_port()),
-                       *arguments, check=False,
-                       env={**os.environ, "LD_PRELOAD": str(library_path), "FAKETIME": offset,
-                            "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+                       *arguments, check=False, env=create_offset_environment(offset))
 
 
 @contextlib.contextmanager
@@ -127,6 +131,29 @@ def test_skewed_proxy_that_answers_alone_does_not_end_it(start_cluster):
     with start_expiry("--config", cluster.config_path) as process:
         assert process.stdout.readline() == "released 1 holds in total\n"
         assert "behind that of" in process.stderr.readline()
+
+
+def test_clock_that_a_minority_has_confirmed_is_compared_again(start_cluster):
+    cluster = start_skewed_cluster(start_cluster, 3, 3000)
+    for name in "proxy-1", "proxy-2":
+        cluster.stop_node(name)
+    open_hold(cluster.connect_client(), "due")
+    with start_expiry("--config", cluster.config_path,
+                      environment=create_offset_environment("+3000")) as process:
+        assert process.stdout.readline() == "released 1 holds in total\n"
+        cluster.start()
+        assert process.wait(timeout=60) == 3
+
+
+def test_proxy_of_another_cluster_than_the_configured_one_is_refused(cluster, tmp_path):
+    client = cluster.connect_client()
+    open_hold(client, "due")
+    config_path = tmp_path / "other.toml"
+    config_path.write_text(
+        cluster.config_path.read_text().replace(cluster.read_config()["cluster_id"], "other"))
+    result = run_command(BINARY, "expire-holds", "--once", "--config", config_path, check=False)
+    assert result.returncode == 1 and "belongs to cluster" in result.stderr
+    assert is_open(client, "due")
 
 
 def test_start_during_an_outage_waits_for_the_proxy(cluster):
