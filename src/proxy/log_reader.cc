@@ -31,6 +31,9 @@ constexpr size_t kPromptLoadingDoublings = 5;
 // Each replica has been asked by then, and about 25 ms have passed.
 constexpr size_t kMaxSharedFeedAttempts = 8;
 constexpr size_t kMaxActiveFetchCount = 6;
+// A consumer that is fewer entries behind has further workers, and leaves the rest to the feeds.
+constexpr uint64_t kNearTailEntryCount = 256;
+constexpr size_t kMaxNearTailFetchCount = 10;
 // A fetch of this age has stalled if its replica does not answer probes either.
 constexpr Duration kStalledFetchAge = 50ms;
 // A fetch is overdue after the request timeout divided by this, or later if recent ones were slow.
@@ -203,6 +206,7 @@ MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   if (!timeout_times_.empty()) next_time = std::min(next_time, timeout_times_.begin()->first);
   next_time = std::min(
       {next_time, start_due_fetches(now, scheduled_feed_groups_, workers_.size(), submitter),
+       start_due_fetches(now, scheduled_near_tail_groups_, kMaxNearTailFetchCount, submitter),
        start_due_fetches(now, scheduled_groups_, kMaxActiveFetchCount, submitter)});
   if (active_fetch_count_ > 0) next_time = std::min(next_time, now + kStalledFetchAge);
   return fetched_groups_.empty() ? next_time : now;
@@ -296,7 +300,10 @@ void LogReader::add_reader(const GroupPointer& group, ClientId client_id, Read& 
 }
 
 void LogReader::join_group(MonotonicTime now, ClientId client_id, Read& read) {
-  const GroupPointer group = find_or_create_group(now, read.range);
+  const bool is_near_tail = read.may_use_feed &&
+                            read.tail < read.range.from + kNearTailEntryCount &&
+                            read.range.from >= first_local_position_;
+  const GroupPointer group = find_or_create_group(now, read.range, is_near_tail);
   add_reader(group, client_id, read);
   if (!group->is_prefetch) return;
   drop_prefetch(group);
@@ -304,11 +311,13 @@ void LogReader::join_group(MonotonicTime now, ClientId client_id, Read& read) {
 }
 
 LogReader::GroupPointer LogReader::find_or_create_group(MonotonicTime now,
-                                                        const LogReadRange& range) {
+                                                        const LogReadRange& range,
+                                                        bool is_near_tail) {
   GroupPointer& group = open_groups_[range];
   if (!group) {
     group = std::make_shared<Group>();
     group->range = range;
+    group->is_near_tail = is_near_tail;
     schedule_group(now, group);
   }
   return group;
@@ -381,7 +390,8 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
                                       .readers = std::exchange(group->readers, {}),
                                       .is_replacement = true,
                                       .is_overdue = is_overdue,
-                                      .is_feed = group->is_feed});
+                                      .is_feed = group->is_feed,
+                                      .is_near_tail = group->is_near_tail});
     replace_feed_group(group, replacement);
     for (const ClientId client_id : replacement->readers) reads_.at(client_id).group = replacement;
     schedule_group(now, replacement);
@@ -426,7 +436,10 @@ void LogReader::detach_group(Worker& worker) {
 }
 
 void LogReader::schedule_group(MonotonicTime time, const GroupPointer& group) {
-  (group->is_feed ? scheduled_feed_groups_ : scheduled_groups_).emplace(time, group);
+  GroupSchedule& schedule = group->is_feed        ? scheduled_feed_groups_
+                            : group->is_near_tail ? scheduled_near_tail_groups_
+                                                  : scheduled_groups_;
+  schedule.emplace(time, group);
 }
 
 MonotonicTime LogReader::start_due_fetches(MonotonicTime now, GroupSchedule& schedule,
@@ -487,10 +500,11 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
   group->skips_learner = !can_ask_learner(now, *group);
   const ReplicaIndex source =
       group->skips_learner ? choose_source(now, *group, std::move(sources)) : kLearnerIndex;
-  std::unique_ptr<TaskRunner>& runner = group->is_feed ? worker.feed_runner : worker.runner;
+  const bool is_live = group->is_feed || group->is_near_tail;
+  std::unique_ptr<TaskRunner>& runner = is_live ? worker.feed_runner : worker.runner;
   if (!runner) {
     runner = runner_factory_.create_runner(
-        "log-read", group->is_feed ? TaskPriority::kLookup : TaskPriority::kBackground);
+        "log-read", is_live ? TaskPriority::kLookup : TaskPriority::kBackground);
   }
   worker.is_busy = true;
   worker.group = group;

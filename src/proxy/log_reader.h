@@ -66,6 +66,7 @@ class LogReader {
     bool is_replacement = false;    // Of a group whose fetch has stalled.
     bool is_overdue = false;        // That fetch was overdue, so this one takes a smaller page.
     bool is_feed = false;           // It extends a feed, and its readers have their own ranges.
+    bool is_near_tail = false;      // Its first reader lacked only a few entries.
     bool skips_learner = false;     // The learner could not supply the range.
     bool has_woken_reader = false;  // One that has waited in BLOCK.
     // The rest is set by the first fetch.
@@ -142,7 +143,8 @@ class LogReader {
   void expire_feeds(MonotonicTime now);
   void add_reader(const GroupPointer& group, ClientId client_id, Read& read);
   void join_group(MonotonicTime now, ClientId client_id, Read& read);
-  GroupPointer find_or_create_group(MonotonicTime now, const LogReadRange& range);
+  GroupPointer find_or_create_group(MonotonicTime now, const LogReadRange& range,
+                                    bool is_near_tail = false);
   void prefetch_pages(MonotonicTime now, LogReadRange range, Position tail,
                       size_t sequential_count);
   void drop_prefetch(const GroupPointer& group);
@@ -188,6 +190,7 @@ class LogReader {
   std::vector<GroupPointer> prefetches_;              // The oldest first.
   GroupSchedule scheduled_groups_;
   GroupSchedule scheduled_feed_groups_;  // They do not wait for consumers that are catching up.
+  GroupSchedule scheduled_near_tail_groups_;  // Nor do these.
   std::vector<GroupPointer> fetched_groups_;
   std::deque<GroupPointer> answered_groups_;
   // The maximum bytes of the next page from each position, after a read has timed out in a call.

@@ -490,6 +490,19 @@ TEST_F(LiveFeedTest, NewConnectionAtTheTailDoesNotWaitForBacklogs) {
   EXPECT_EQ(receive_bytes(polling_reader, 30ms), format_entries(5001, 5001));
 }
 
+TEST_F(LiveFeedTest, ConsumerJustBeforeANewFeedDoesNotWaitForBacklogs) {
+  append_entries(4995);
+  transfer_time_per_byte_ = 20us;
+  for (int index = 0; index < 40; ++index)
+    send_command(connect_client(), {"LOG.READ", std::to_string(10 + index), "900"});
+  scheduler_.run_for(5ms);
+  for (const int position : {5000, 4999}) {
+    const ConnectionId consumer = connect_client();
+    send_command(consumer, {"LOG.READ", std::to_string(position), "1", "BLOCK", "0"});
+    EXPECT_EQ(receive_bytes(consumer, 30ms), format_entries(position, position));
+  }
+}
+
 TEST_F(LiveFeedTest, UnreadableEntriesDelayOnlyTheirReaders) {
   append_entries(4995);
   update_applications([](auto& application) { application.first_loaded_position = {3}; });
