@@ -510,7 +510,8 @@ std::optional<std::string_view> Executor::apply_write(const ParsedCommand& comma
   } catch (const DeclinedWrite& declined) {
     return declined.status;
   }
-  if (get_reply().size() > command.spec->max_reply_bytes) [[unlikely]]
+  // The declared bound must not decide an effect, since a later program may widen it.
+  if (get_reply().size() > kMaxWriteReplyBytes) [[unlikely]]
     return kSizeLimitStatus;
   return std::nullopt;
 }

@@ -117,8 +117,8 @@ class StateMachine {
     keys.push_back(pinned_value.substr(std::min<size_t>(key_offset, pinned_value.size())));
   }
 
-  // The reply is [position, elements added to `reply`...]. Beyond the spec's max_reply_bytes, a
-  // write is declined with kSizeLimitStatus, and a read gets ERR.
+  // The reply is [position, elements added to `reply`...]. Beyond kMaxWriteReplyBytes, a write is
+  // declined with kSizeLimitStatus. Beyond the spec's max_reply_bytes, a read gets ERR.
   // apply_write() runs at most once for a request ID; retries get the stored reply.
   virtual void apply_write(const ParsedCommand& command, StateWriter& state,
                            ReplyWriter& reply) const = 0;

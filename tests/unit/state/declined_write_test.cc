@@ -14,8 +14,12 @@ struct OversizedLedger final : Ledger {
     const ArgumentSpec size{"size", ArgumentType::kInteger, 0, 1 << 20};
     const ArgumentSpec count{"count", ArgumentType::kInteger, 0, 1000};
     std::vector<CommandSpec> commands = Ledger::list_commands();
-    commands.push_back(
-        {kFirstExtensionOpcode, "LIMIT.WRITE", CommandKind::kWrite, "", {function, size, count}});
+    commands.push_back({kFirstExtensionOpcode,
+                        "LIMIT.WRITE",
+                        CommandKind::kWrite,
+                        "",
+                        {function, size, count},
+                        40});
     commands.push_back(
         {kFirstExtensionOpcode + 1, "LIMIT.GET", CommandKind::kRead, "", {size}, 20});
     return commands;
@@ -98,6 +102,11 @@ TEST_F(DeclinedWriteTest, WriteAtALimitSucceeds) {
   EXPECT_EQ(run_batch({"LIMIT.WRITE a put 131072 0", "LIMIT.WRITE b put_key 1023 0",
                        "LIMIT.WRITE c erase 1024 0"}),
             (Lines{"1 ok", "2 ok", "3 ok"}));
+}
+
+// A later program may widen that bound, and must replay the write with the same effect.
+TEST_F(DeclinedWriteTest, DeclaredReplyBoundDoesNotDeclineAWrite) {
+  EXPECT_EQ(run_batch({"LIMIT.WRITE a reply 100 0"}), Lines{"1 ok " + std::string(100, 'x')});
 }
 
 // 200 values of 128 KiB make the transaction compact its logs within each command.
