@@ -6,5 +6,5 @@
   cluster's.
 - **Fix:** An option binds once the cluster has its version. Until then, each start replaces its record. A manifest does
   not know that version, so it refuses only the removal of a flag of version 1, and any changed type.
-- **Cost:** A restore no longer refuses a removed later option, until it replays a write with it.
+  Later, manifests [got that version](checkpoint_binds_abandoned_option.md).
 - **Test:** `BootstrapRecordTest.OptionBindsOnlyOnceItsVersionIsEnabled`.

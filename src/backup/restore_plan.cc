@@ -3,7 +3,9 @@
 #include "backup/restore_directory.h"
 #include "base/logging.h"
 #include "history/history_tools.h"
+#include "state/command_table.h"
 #include "state/logged_write.h"
+#include "storage/checkpoint/checkpoint_loader.h"
 
 namespace cidrel {
 namespace {
@@ -132,6 +134,17 @@ Result<std::optional<ReplayBase>> choose_base(const RestoreSource& source,
   return base;
 }
 
+// A replay stops at an unknown command, but a checkpoint hides the commands that it covers.
+Status check_execution_version(const Manifest& manifest, const RestoreTarget& target) {
+  const uint32_t version = get_execution_version(manifest);
+  const uint32_t max_version = CommandTable(target.state_machine).get_max_execution_version();
+  if (version <= max_version) return {};
+  return make_error(
+      "the checkpoint has execution version {}, but this program supports at most {}; restore it "
+      "with a newer one",
+      version, max_version);
+}
+
 }  // namespace
 
 Result<RestorePlan> plan_restore(FileSystem& file_system, const RestoreSource& source,
@@ -151,6 +164,7 @@ Result<RestorePlan> plan_restore(FileSystem& file_system, const RestoreSource& s
   CIDREL_ASSIGN_OR_RETURN(plan.position, choose_position(source, history, end));
   CIDREL_ASSIGN_OR_RETURN(plan.base,
                           choose_base(source, checkpoint, history.source, plan.position));
+  if (plan.base) CIDREL_RETURN_IF_ERROR(check_execution_version(plan.base->manifest, target));
   CIDREL_ASSERT(plan.get_base_position() <= plan.position, "base at {}, position {}",
                 plan.get_base_position(), plan.position);
   if (history.range.first > plan.get_base_position() + 1 && !source.archive) {

@@ -185,6 +185,7 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
     : options_(options),
       get_log_identity_(environment.get_log_identity),
       is_log_verified_(environment.is_log_verified),
+      get_cluster_execution_version_(environment.get_execution_version),
       runner_factory_(environment.runner_factory),
       commands_(environment.state_machine),
       hasher_(environment.request_id_key),
@@ -254,6 +255,8 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   store_->reinstate_files(manifest.list_files());
   checkpointer_.reset(manifest);
   exchange_.get_scrubber().drop_unpublished_files();
+  execution_version_ = get_execution_version(manifest);
+  foreign_end_index_ = {};
   id_loss_count_ = manifest.id_loss_count;
   executor_.set_id_loss_position(manifest.id_loss_position);
   may_have_uncounted_id_loss_ = manifest.may_have_uncounted_id_loss;
@@ -332,19 +335,21 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
     return false;
   }
   if (is_legacy_payload(*payload)) legacy_end_index_ = point.index;
+  // A replay of the history has no keys, and builds its own batches.
+  const std::optional<ProgramFingerprint> foreign_program =
+      point.key != OrderKey() && executor_.get_executed().position != previous_position
+          ? program_identity_.find_foreign_program(*payload)
+          : std::nullopt;
+  if (foreign_program) foreign_end_index_ = point.index;
   if (executor_.has_skipped_unknown_command()) {
     // The program that accepted the batch could decode it, and may have acknowledged its writes.
     fatal_status_ = make_error(
         "the log entry at index {} has a command or a batch version that this program of state "
         "machine {:?} cannot decode; start the program that wrote the log",
         point.index, identity_.state_machine_name);
-  } else if (const auto program = program_identity_.find_foreign_program(*payload);
-             // A replay of the history has no keys, and builds its own batches.
-             program && point.key != OrderKey() &&
-             executor_.get_executed().position != previous_position &&
-             !state_hash_log_->has_stored_record(executor_.get_executed())) {
+  } else if (foreign_program && !state_hash_log_->has_stored_record(executor_.get_executed())) {
     fatal_status_ = program_identity_.make_foreign_program_error(
-        fmt::format("the log entry at index {}", point.index), *program);
+        fmt::format("the log entry at index {}", point.index), *foreign_program);
   } else {
     fatal_status_ = state_hash_log_->check_and_record(executor_.get_executed());
   }
@@ -421,22 +426,26 @@ void StorageEngine::handle_entry(const StateSummary& summary, ByteView mutations
 
 void StorageEngine::start_checkpoint() {
   last_started_index_ = executor_.get_committed().point.index;
-  checkpointer_.start_checkpoint({.state_machine_name = identity_.state_machine_name,
-                                  .key_fingerprint = identity_.key_fingerprint,
-                                  .summary = executor_.get_committed(),
-                                  .view = commit_view_,
-                                  .dedup_window = committed_dedup_window_,
-                                  .streams = executor_.get_streams().list_committed_records(),
-                                  .log_id = get_log_identity_().value_or(LogIdentity()).id,
-                                  .branches = history_->get_branches({{1}, get_commit_position()}),
-                                  .branch_view = branch_cursor_.get_view(),
-                                  .inherited_ranges = history_->get_inherited_ranges(),
-                                  .closed_pins = executor_.get_closed_pins(),
-                                  .argument_layouts = identity_.argument_layouts,
-                                  .id_loss_count = id_loss_count_,
-                                  .may_have_uncounted_id_loss = may_have_uncounted_id_loss_,
-                                  .id_loss_position = executor_.get_id_loss_position(),
-                                  .id_periods = executor_.get_periods().get_committed()});
+  execution_version_ = std::max(execution_version_, get_cluster_execution_version_
+                                                        ? get_cluster_execution_version_()
+                                                        : commands_.get_max_execution_version());
+  checkpointer_.start_checkpoint(
+      {.state_machine_name = identity_.state_machine_name,
+       .key_fingerprint = identity_.key_fingerprint,
+       .summary = executor_.get_committed(),
+       .view = commit_view_,
+       .dedup_window = committed_dedup_window_,
+       .streams = executor_.get_streams().list_committed_records(),
+       .log_id = get_log_identity_().value_or(LogIdentity()).id,
+       .branches = history_->get_branches({{1}, get_commit_position()}),
+       .branch_view = branch_cursor_.get_view(),
+       .inherited_ranges = history_->get_inherited_ranges(),
+       .closed_pins = executor_.get_closed_pins(),
+       .argument_layouts = identity_.list_enabled_layouts(execution_version_),
+       .id_loss_count = id_loss_count_,
+       .may_have_uncounted_id_loss = may_have_uncounted_id_loss_,
+       .id_loss_position = executor_.get_id_loss_position(),
+       .id_periods = executor_.get_periods().get_committed()});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {
@@ -691,6 +700,9 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
     request_checkpoint();
   }
   const LogIndex committed_index = executor_.get_committed().point.index;
+  // A backup and an empty disk have no execution hashes, so they must begin after that entry.
+  if (last_started_index_ < foreign_end_index_ && foreign_end_index_ <= committed_index)
+    request_checkpoint();
   if (std::exchange(is_checkpoint_requested_, false) && checkpointer_.get_pending_count() == 0 &&
       committed_index > last_started_index_) {
     CIDREL_PROBE("storage.checkpoint_on_request");

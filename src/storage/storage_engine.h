@@ -150,6 +150,7 @@ class StorageEngine final : public Application, private CommitObserver {
   const StorageOptions options_;
   const LogIdentitySource get_log_identity_;
   const std::function<bool()> is_log_verified_;
+  const std::function<uint32_t()> get_cluster_execution_version_;
   TaskRunnerFactory& runner_factory_;
   const CommandTable commands_;
   const KeyHasher hasher_;
@@ -176,6 +177,9 @@ class StorageEngine final : public Application, private CommitObserver {
   bool may_have_uncounted_id_loss_ = false;  // Likewise.
   uint32_t required_id_loss_count_ = 0;
   std::vector<ReplicaIndex> id_loss_sources_;  // They have `required_id_loss_count_`.
+  uint32_t execution_version_ = 1;  // The highest that the state had reached at a checkpoint.
+  // The last entry of another program that only this replica's execution hashes let it execute.
+  LogIndex foreign_end_index_;
   StateDigest newest_digest_;
   // At or after the last executed entry that a release before 0.3.0 has logged, or 0.
   LogIndex legacy_end_index_;

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import BINARY, is_process_running, wait_until
-from test_open_recovery_issues import KnownIssue
+from test_known_deployment_issues import KnownIssue
 from test_rolling_upgrade import NEXT_BINARY
 
 pytestmark = pytest.mark.release_only

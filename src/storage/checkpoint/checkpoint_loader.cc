@@ -1,8 +1,35 @@
 #include "storage/checkpoint/checkpoint_loader.h"
 
 #include <algorithm>
+#include <charconv>
+#include <iterator>
 
 namespace cidrel {
+namespace {
+
+// The version takes the form of a layout, since every release ignores one with an unknown name.
+constexpr std::string_view kVersionLayoutName = "execution_version";
+
+}  // namespace
+
+uint32_t get_execution_version(const Manifest& manifest) {
+  uint32_t version = 1;
+  for (const auto& [name, text] : manifest.argument_layouts) {
+    if (name == kVersionLayoutName)
+      std::from_chars(text.data(), text.data() + text.size(), version);
+  }
+  return version;
+}
+
+std::vector<ArgumentLayout> StateIdentity::list_enabled_layouts(uint32_t execution_version) const {
+  std::vector<ArgumentLayout> layouts{
+      {std::string(kVersionLayoutName), std::to_string(execution_version)}};
+  std::ranges::copy_if(argument_layouts, std::back_inserter(layouts),
+                       [&](const ArgumentLayout& layout) {
+                         return get_layout_version(layout) <= execution_version;
+                       });
+  return layouts;
+}
 
 Status StateIdentity::check_manifest(const Manifest& manifest) const {
   if (manifest.state_machine_name != state_machine_name) {
@@ -18,9 +45,10 @@ Status StateIdentity::check_manifest(const Manifest& manifest) const {
                     manifest.key_fingerprint, key_fingerprint),
         EPROTO};
   }
+  const uint32_t enabled_version = get_execution_version(manifest);
   for (const ArgumentLayout& stored : manifest.argument_layouts) {
-    // A manifest does not record whether a later version was enabled.
-    const std::optional<std::string> types = find_layout_conflict(stored, argument_layouts, 1);
+    const std::optional<std::string> types =
+        find_layout_conflict(stored, argument_layouts, enabled_version);
     if (!types) continue;
     return Error{fmt::format("the checkpoint was written with other arguments of a command: it has "
                              "{} {}, but this program has {}; restore them, and give the changed "

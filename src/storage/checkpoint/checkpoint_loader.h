@@ -24,7 +24,12 @@ struct StateIdentity {
   // Fails with EPROTO if `manifest` belongs to another state machine or request ID key, or if an
   // opcode had other argument types.
   Status check_manifest(const Manifest& manifest) const;
+  // Returns Manifest::argument_layouts for a state that has reached `execution_version`.
+  std::vector<ArgumentLayout> list_enabled_layouts(uint32_t execution_version) const;
 };
+
+// The highest execution version that the state has reached, or 1 if `manifest` records none.
+uint32_t get_execution_version(const Manifest& manifest);
 
 // Checks every byte of `file` against its digest.
 Status verify_checkpoint_file(FileSystem& file_system, const std::string& directory,

@@ -32,6 +32,8 @@ struct StorageEnvironment {
   std::function<bool()> is_log_verified = [] { return true; };
   // Replaces `replica_index` and `replica_count` in a member whose peers can change.
   std::optional<PeerList> peer_list;
+  // That of the cluster, for the manifests. Empty: the highest of `state_machine`.
+  std::function<uint32_t()> get_execution_version;
 
   PeerList get_peer_list() const {
     return peer_list.value_or(PeerList(replica_index, replica_count));

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "backup/restore.h"
 #include "history/history_tools.h"
@@ -95,8 +94,7 @@ TEST_F(RestoreProgramTest, RestoreAcceptsADeclaredProgram) {
   EXPECT_EQ(restore_with(changed_, back_up_storage())->position, Position{1});
 }
 
-// An expected failure: see journal/bugs/old_program_restores_finalized_backup.md.
-TEST_F(RestoreProgramTest, KnownIssueEarlierProgramRestoresACheckpointOfALaterVersion) {
+TEST_F(RestoreProgramTest, EarlierProgramRefusesACheckpointOfALaterVersion) {
   struct LaterLedger final : Ledger {
     std::vector<CommandSpec> list_commands() const override {
       std::vector<CommandSpec> specs = Ledger::list_commands();
@@ -111,7 +109,30 @@ TEST_F(RestoreProgramTest, KnownIssueEarlierProgramRestoresACheckpointOfALaterVe
   write_checkpoint();
   const bool is_restored = restore_with(original_, back_up_storage()).is_ok();
   close_storage();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
+  EXPECT_FALSE(is_restored);
+}
+
+TEST_F(RestoreProgramTest, CheckpointBindsAnOptionOnlyOnceItsVersionIsEnabled) {
+  struct OptionLedger final : Ledger {
+    explicit OptionLedger(ArgumentType option_type) : type(option_type) {}
+    std::vector<CommandSpec> list_commands() const override {
+      std::vector<CommandSpec> specs = Ledger::list_commands();
+      const ArgumentSpec option{"ttl", type, 0, 64, "TTL", 0, 3};
+      specs.push_back({kFirstExtensionOpcode, "SET", CommandKind::kWrite, "", {option}});
+      return specs;
+    }
+    ArgumentType type;
+  } const integer_ledger(ArgumentType::kInteger), bytes_ledger(ArgumentType::kBytes);
+  for (const uint32_t version : {2, 3}) {
+    get_execution_version = [version] { return version; };
+    state_machine = &integer_ledger;
+    EXPECT_TRUE(open_storage());
+    commit_credit();
+    write_checkpoint();
+    state_machine = &bytes_ledger;
+    EXPECT_EQ(open_storage().is_ok(), version == 2);
+  }
+  close_storage();
 }
 
 TEST_F(RestoreProgramTest, RebuildRefusesAnotherEffectWithEqualReplies) {

@@ -29,7 +29,8 @@ struct StorageHarness {
                                       .boot_nonce = scheduler.get_random().draw_bits(),
                                       .probe_memory = [this] { return memory; },
                                       .get_log_identity = [this] { return log_identity; },
-                                      .peer_list = peer_list},
+                                      .peer_list = peer_list,
+                                      .get_execution_version = get_execution_version},
                                      options.storage, options.dedup, options.history));
     storage->register_methods(servers.get_server(0));
     executed_index = storage->get_checkpoint().point.index;
@@ -114,6 +115,7 @@ struct StorageHarness {
   simulation::SimulatedRpcClient peers{scheduler, servers};
   Ledger ledger;
   const StateMachine* state_machine = &ledger;
+  std::function<uint32_t()> get_execution_version;
   CommandTable commands{ledger};
   ReplicaNodeOptions options = ReplicaNodeOptions::make_tiny();
   std::string own_cluster_id = "test";

@@ -1,4 +1,4 @@
-"""Open bugs of the recovery procedures. Each is a refusal that changes no data."""
+"""Backups and disk replacements after a program has changed across a clean stop."""
 
 import shutil
 
@@ -10,10 +10,6 @@ from test_packaging import build_example
 from test_restore_sources import SINGLE_NODE
 
 pytestmark = pytest.mark.release_only
-
-
-class KnownIssue(Exception):
-    """Raised only by a test's last check, so that a failure of its setup is not expected."""
 
 
 @pytest.fixture(scope="module")
@@ -34,14 +30,18 @@ def mixed_cluster(create_cluster, programs):
             cluster.stop()
         cluster.command = (program,)
         cluster.start("--replicas", 3, "--proxies", 1)
+        if position == 1:
+            start_index = max(status.get("last_index", 0)
+                              for status in cluster.get_status().values())
         reply = cluster.connect_client().execute_command("KV.SET", position, "key", "value")
         assert reply == [position, b"ok"]
         wait_until(lambda: all(cluster.get_node_status(name)["commit_position"] == position
                                for name in cluster.list_node_names("replicas")))
+    wait_until(lambda: all(cluster.get_node_status(name)["checkpoint_index"] > start_index
+                           for name in cluster.list_node_names("replicas")))
     return cluster
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a backup has no execution hashes")
 def test_backup_after_an_undeclared_program_change_is_restorable(
         mixed_cluster, create_cluster, tmp_path):
     mixed_cluster.run_with_config("backup", "--to", tmp_path / "backup")
@@ -53,12 +53,9 @@ def test_backup_after_an_undeclared_program_change_is_restorable(
     shutil.rmtree(target.directory / "data")
     copy_key(tmp_path / "backup/request-id.key", target)
     result = restore_replicas(target, "--from", tmp_path / "backup", check=False)
-    if "was logged by program" in result.stderr:
-        raise KnownIssue(result.stderr)
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="an empty disk has no execution hashes")
 def test_disk_is_replaceable_after_an_undeclared_program_change(mixed_cluster):
     name = "replica-2"
     mixed_cluster.stop_node(name)
@@ -70,6 +67,5 @@ def test_disk_is_replaceable_after_an_undeclared_program_change(mixed_cluster):
 
     wait_until(lambda: has_refused_the_log()
                or mixed_cluster.get_status()[name].get("commit_position") == 2)
-    if has_refused_the_log():
-        raise KnownIssue(mixed_cluster.read_log(name).splitlines()[-1])
+    assert not has_refused_the_log()
     mixed_cluster.wait_until_ready(name)

@@ -1,0 +1,9 @@
+# After an undeclared program change, no backup restored and no disk could be replaced
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** The cluster served, but a restore and an empty disk stopped with `was logged by program`.
+- **Cause:** The replicas had executed the earlier program's writes on the evidence of their execution hashes. Their
+  newest checkpoint preceded those writes, and neither a backup nor an empty disk has the hashes.
+- **Fix:** A replica takes a checkpoint once it has committed such a write.
+- **Limit:** A restore to a position before that checkpoint still needs the earlier program, or the declaration.
+- **Test:** `test_undeclared_program_change.py`, two former expected failures.
