@@ -110,7 +110,14 @@ Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::strin
   // No state hash covers the set of request IDs, so replicas compare it as part of the log's
   // origin.
   if (manifest.id_loss_count > 0) {
-    manifest.id_loss_position = manifest.summary.position;
+    // A restore that discards no ID keeps a known position, which then belongs to the origin too.
+    Position& loss_position = manifest.id_loss_position;
+    if (loss_position == Position() || loss_position >= manifest.summary.position) {
+      loss_position = manifest.summary.position;
+    } else {
+      manifest.summary.point.hash =
+          manifest.summary.point.hash + compute_hash128(encode_values(loss_position));
+    }
     CIDREL_ASSIGN_OR_RETURN(
         const WriteDigest digest,
         hash_dedup_records(file_system, directory, manifest, get_unexpired_range(manifest)));

@@ -110,7 +110,10 @@ Result<ReplayBase> SourceCheckpoint::repair_files(Manifest manifest, const Histo
     file = run.file;
     base.lost_keys.add_keys(run.lost_keys);
   }
-  if (!base.lost_keys.is_empty()) ++base.manifest.id_loss_count;
+  if (!base.lost_keys.is_empty()) {
+    ++base.manifest.id_loss_count;
+    base.manifest.id_loss_position = kUnknownIdLossPosition;
+  }
   return base;
 }
 

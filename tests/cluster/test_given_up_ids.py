@@ -4,6 +4,7 @@ import os
 import re
 
 import pytest
+import redis
 
 from harness import wait_until
 from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas, restore_unconfirmed
@@ -254,3 +255,21 @@ def test_unanswered_read_of_a_lost_id_does_not_block_the_restore(start_cluster):
     wait_until(send_reads_and_check_log)
     target = restore_without_ids(start_cluster, source, find_recommended_replica(source))
     assert get_balance(target) == CREDIT_COUNT
+
+
+def test_later_restore_keeps_the_position_of_the_loss(start_cluster, tmp_path):
+    source, _ = stop_after_retries(start_cluster)
+    damage_runs(source, "replica-0")
+    successor = create_successor(start_cluster, source)
+    restore_replicas(successor, *get_restore_arguments(source, successor))
+    successor.start()
+    (position, _), = run_commands(successor, [("LOG.APPEND", "later", "x")])
+    successor.run_with_config("backup", "--to", tmp_path / "backup")
+    successor.stop()
+    target = create_successor(start_cluster, successor)
+    restore_replicas(target, "--from", tmp_path / "backup")
+    target.start()
+    client = target.connect_client()
+    assert client.execute_command("REQUEST.GET", "unused", "SINCE", position - 1) is None
+    with pytest.raises(redis.ResponseError, match="FORGOTTEN"):
+        client.execute_command("REQUEST.GET", "unused", "SINCE", position - 2)
