@@ -1,4 +1,4 @@
-"""Open bugs of logins and retries."""
+"""Open bugs of logins, keys and retries."""
 
 import contextlib
 import select
@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from harness import wait_until
+from harness import run_cidrel, wait_until
 from resp_client import RespClient, encode_command
 from test_backup import copy_key, restore_replicas
 from test_client_security import format_user, hash_password
@@ -36,6 +36,17 @@ def test_wrong_passwords_from_the_same_address_do_not_delay_a_login(start_cluste
         refusal_count = len(select.select(clients, [], [], 0)[0])
         if refusal_count > 5:
             raise KnownIssue(f"the login waited for the hashes of {refusal_count} wrong passwords")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a proxy can verify only the proxy key")
+def test_key_of_one_proxy_does_not_reload_another(start_cluster, tmp_path):
+    cluster = start_cluster("--replicas", 1, "--proxies", 2)
+    config_path = shutil.copy(cluster.config_path, tmp_path)
+    (tmp_path / "secrets").mkdir()
+    shutil.copy(cluster.directory / "secrets/proxy.keys", tmp_path / "secrets")
+    run_cidrel("reload", "proxy-0", "--config", config_path)
+    if run_cidrel("reload", "proxy-1", "--config", config_path, check=False).returncode == 0:
+        raise KnownIssue("one key has reloaded both proxies")
 
 
 def append_entry(client):
