@@ -38,9 +38,13 @@ func isASCIISpace(character rune) bool {
 	return strings.ContainsRune(" \t\n\v\f\r", character)
 }
 
+func hasFee(fee string) bool {
+	return strings.Trim(fee, "0") != ""
+}
+
 // An amount is at least 1, so a fee of 0 has no operation.
 func appendFeeOperations(words []string, fee string, operations ...string) []string {
-	if strings.Trim(fee, "0") == "" {
+	if !hasFee(fee) {
 		return words
 	}
 	return append(words, operations...)
@@ -79,6 +83,7 @@ func buildRefund(client *Client, fields []string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	lacksCounter := paidAmount == 0 || (paidFee == 0 && hasFee(fee))
 	// A refund that preceded its capture or the close of that had other limits, so it would now get
 	// IDCONFLICT.
 	lookup := []string{"REQUEST.GET", id}
@@ -86,7 +91,7 @@ func buildRefund(client *Client, fields []string) ([]string, error) {
 	if err != nil && err != redis.ErrNil {
 		return nil, err
 	}
-	if err == nil && (string(earlierReply[1].([]byte)) == "limit_exceeded" || paidAmount == 0) {
+	if err == nil && (string(earlierReply[1].([]byte)) == "limit_exceeded" || lacksCounter) {
 		return lookup, nil
 	}
 	if paidAmount < limit {

@@ -98,12 +98,13 @@ final class CardService {
     long paidAmount = readCounterTotal("capture:" + captureId);
     long limit = Math.min(statedAmount, paidAmount);
     long paidFee = readCounterTotal("fee:" + captureId);
+    boolean lacksCounter = paidAmount == 0 || (paidFee == 0 && hasFee(fee));
     // A refund that preceded its capture or the close of that had other limits, so it would now get
     // IDCONFLICT.
     List<String> lookup = List.of("REQUEST.GET", id);
     List<?> earlierReply = runCommand(lookup);
     if (earlierReply != null
-        && (formatValue(earlierReply.get(1)).equals("limit_exceeded") || paidAmount == 0)) {
+        && (formatValue(earlierReply.get(1)).equals("limit_exceeded") || lacksCounter)) {
       return lookup;
     }
     List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id,
@@ -115,9 +116,13 @@ final class CardService {
     return words;
   }
 
+  private static boolean hasFee(String fee) {
+    return !fee.matches("0+");
+  }
+
   /** An amount is at least 1, so a fee of 0 has no operation. */
   private static List<String> buildFeeOperations(String fee, String... operations) {
-    return fee.matches("0+") ? List.of() : List.of(operations);
+    return hasFee(fee) ? List.of(operations) : List.of();
   }
 
   /** Returns null at the end. The last field of an unterminated line may be truncated. */

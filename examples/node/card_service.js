@@ -26,9 +26,13 @@ function parseInteger(name, field, maximum) {
   return BigInt(field);
 }
 
+function hasFee(fee) {
+  return !/^0+$/.test(fee);
+}
+
 // An amount is at least 1, so a fee of 0 has no operation.
 function buildFeeOperations(fee, operations) {
-  return /^0+$/.test(fee) ? [] : operations;
+  return hasFee(fee) ? operations : [];
 }
 
 // Events may arrive out of order, so each day has its own counter.
@@ -48,10 +52,11 @@ async function buildRefund(id, captureId, capturedAmount, customer, merchant, am
   const statedAmount = parseInteger('CAPTURED_AMOUNT', capturedAmount, MAX_AMOUNT);
   const paidAmount = BigInt((await runCommand('LEDGER.GETCOUNTER', `capture:${captureId}`))[3]);
   const paidFee = (await runCommand('LEDGER.GETCOUNTER', `fee:${captureId}`))[3];
+  const lacksCounter = paidAmount === 0n || (BigInt(paidFee) === 0n && hasFee(fee));
   // A refund that preceded its capture or the close of that had other limits, so it would now get
   // IDCONFLICT.
   const earlierReply = await runCommand('REQUEST.GET', id);
-  if (earlierReply && (earlierReply[1] === 'limit_exceeded' || paidAmount === 0n)) {
+  if (earlierReply && (earlierReply[1] === 'limit_exceeded' || lacksCounter)) {
     return ['REQUEST.GET', id];
   }
   const limit = statedAmount < paidAmount ? statedAmount : paidAmount;

@@ -25,9 +25,13 @@ def format_daily_counter(customer: bytes, seconds: int) -> bytes:
     return b"%d:%s" % (seconds // DAY_SECONDS, customer)
 
 
+def has_fee(fee: bytes) -> bool:
+    return bool(fee.strip(b"0"))
+
+
 def build_fee_operations(fee: bytes, operations: Words) -> Words:
     """An amount is at least 1, so a fee of 0 has no operation."""
-    return operations if fee.strip(b"0") else []
+    return operations if has_fee(fee) else []
 
 
 def build_refund(client: CidrelClient, event_id: bytes, capture_id: bytes, captured_amount: bytes,
@@ -36,10 +40,11 @@ def build_refund(client: CidrelClient, event_id: bytes, capture_id: bytes, captu
     stated_amount = parse_integer("CAPTURED_AMOUNT", captured_amount, MAX_AMOUNT)
     paid_amount, paid_fee = (client.run_command("LEDGER.GETCOUNTER", prefix + capture_id)[3]
                              for prefix in (b"capture:", b"fee:"))
+    lacks_counter = paid_amount == 0 or (paid_fee == 0 and has_fee(fee))
     # A refund that preceded its capture or the close of that had other limits, so it would now get
     # IDCONFLICT.
     earlier_reply = client.run_command("REQUEST.GET", event_id)
-    if earlier_reply and (earlier_reply[1] == b"limit_exceeded" or paid_amount == 0):
+    if earlier_reply and (earlier_reply[1] == b"limit_exceeded" or lacks_counter):
         return ["REQUEST.GET", event_id]
     return ["LEDGER.TRANSACTION", event_id,
             "INCREMENT", b"refunds:" + capture_id, 0, amount, min(stated_amount, paid_amount),

@@ -235,6 +235,8 @@ def test_close_events_free_every_counter(service_commands, start_cluster):
         ("close-day c1 alice 86401", "ok 0"),
         ("close-capture c2 paid", "ok 0"),
         ("refund r2 paid 50 alice shop 10 0", "limit_exceeded 1")]
+    deliver_exchanges(cluster, service_commands[0], exchanges[:3])
+    client.execute_command("LEDGER.TRANSACTION", "manual", "DELETECOUNTER", "fee:paid")
     replies = deliver_exchanges(cluster, service_commands[0], exchanges)
     assert deliver_exchanges(cluster, service_commands[0], exchanges) == replies
     for counter in "1:alice", "capture:paid", "fee:paid", "refunds:paid", "rebates:paid":
