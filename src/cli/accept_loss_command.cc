@@ -196,7 +196,7 @@ Result<ReviewedPlan> review_plan(const AcceptLossArguments& arguments, const Mem
   print_losses(survey, extended_statuses, source, plan.commit_point);
   CIDREL_RETURN_IF_ERROR(print_history_losses(client, config, statuses, source));
   CIDREL_RETURN_IF_ERROR(
-      bind_plan_to_preview(client, config, statuses, source, arguments.is_confirmed));
+      bind_plan_to_preview(client, config, extended_statuses, source, arguments.is_confirmed));
   CIDREL_RETURN_IF_ERROR(require_confirmation(arguments));
   return ReviewedPlan{std::move(plan), gap_entries ? gap_entries->page_count : 0};
 }
@@ -235,6 +235,7 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   add_lineage_fields(plan.lineage, request);
   nlohmann::json source_request = request;
   source_request["gap_page_count"] = reviewed.gap_page_count;
+  source_request["source_last_index"] = statuses[source]->last_index.value;
   CIDREL_RETURN_IF_ERROR(send_plan(client, config.replicas[source], source_request));
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     if (index == source || !statuses[index]) continue;

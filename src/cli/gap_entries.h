@@ -14,6 +14,7 @@ struct KeptGapEntries {
 
 // Returns the longest such entries, or nothing. With `is_confirmed`, it copies all of them into the
 // memory of `source`, whose status is `kept`. No member stores or drops anything.
+// Fails if a log has changed since the survey, or a member has stopped.
 Result<std::optional<KeptGapEntries>> copy_gap_entries(const MemberSurvey& survey,
                                                        const NodeConfig& source,
                                                        const ReplicaStatus& kept,

@@ -235,15 +235,32 @@ Status bind_plan_to_preview(AdminClient& client, const Config& config,
     }
   }
   nlohmann::json request = nlohmann::json::object();
-  if (!is_confirmed) request["source"] = config.replicas[source].name;
+  const ReplicaStatus& kept = *statuses[source];
+  if (!is_confirmed) {
+    request = {{"source", config.replicas[source].name},
+               {"view", kept.last_normal_view.value},
+               {"last_index", kept.last_index.value}};
+  }
   for (const auto& response : client.call_all(reachable_replicas, "preview_loss", request, 5s)) {
     if (!response) return response.get_error();
+    if (!is_confirmed) continue;
     const std::string name = response->value("previous_source", "");
-    if (!is_confirmed || std::ranges::count(unreachable_names, name) == 0) continue;
+    if (std::ranges::count(unreachable_names, name) > 0) {
+      return make_error(
+          "nothing was changed: the plan that was shown keeps the log of {}, which is now "
+          "unreachable; start it, or review the new plan without --confirm-data-loss",
+          name);
+    }
+    const nlohmann::json shown = response->value("previous_plan", nlohmann::json::object());
+    const View view{shown.value("view", uint64_t{0})};
+    const LogIndex last_index{shown.value("last_index", uint64_t{0})};
+    // An earlier view may have other entries at the same indexes.
+    if (kept.last_index >= last_index && kept.last_normal_view >= view) continue;
     return make_error(
-        "nothing was changed: the plan that was shown keeps the log of {}, which is now "
-        "unreachable; start it, or review the new plan without --confirm-data-loss",
-        name);
+        "nothing was changed: the plan that was shown keeps the log of view {} through index {}, "
+        "but this one that of view {} through index {}; bring back the replicas that it named, or "
+        "review the new plan without --confirm-data-loss",
+        view, last_index, kept.last_normal_view, kept.last_index);
   }
   return {};
 }

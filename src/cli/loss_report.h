@@ -44,8 +44,8 @@ void print_losses(const MemberSurvey& survey, const ReplicaStatuses& statuses, R
 Status print_history_losses(AdminClient& client, const Config& config,
                             const ReplicaStatuses& statuses, ReplicaIndex source);
 
-// A confirmation computes its plan again. It must not keep less than the operator has seen, only
-// because a replica is down at that moment. So the replicas remember the source of a shown plan.
+// A confirmation computes its plan again. It must not keep less than the operator has seen, so the
+// replicas remember a shown plan. The status of `source` includes any kept entries after a gap.
 Status bind_plan_to_preview(AdminClient& client, const Config& config,
                             const ReplicaStatuses& statuses, ReplicaIndex source,
                             bool is_confirmed);

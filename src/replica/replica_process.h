@@ -15,10 +15,10 @@ class StateMachine;
 //
 // Besides the administrative methods of every node (node/admin_client.h), a replica has:
 //   transfer_leader  {"successor": a replica's name, or null}
-//   preview_loss     {"source": optionally, the replica whose log a shown plan keeps}
+//   preview_loss     optionally, a shown plan with its "source"; returns the previous one
 //   read_gap_page    {"index", "low", "high": the end of a log that its GapSuffix continues}
 //   stage_gap_page   that response, and "page_index"; accept_loss then takes "gap_page_count"
-//   accept_loss      {"view": the result of plan_loss_acceptance()}
+//   accept_loss      {"view": the result of plan_loss_acceptance(), "source_last_index": optional}
 Status run_replica_process(const Config& config, std::string_view name,
                            const StateMachine& state_machine);
 

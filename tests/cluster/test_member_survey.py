@@ -148,3 +148,16 @@ def test_replica_that_awaits_its_addition_blocks_no_confirmation(start_cluster):
     cluster.start_node(LEARNER)
     wait_until(lambda: "waits for" in cluster.get_status()[LEARNER]["reason"])
     assert "already confirmed" in cluster.run_with_config("confirm-disk", "replica-0").stdout
+
+
+def test_confirmed_loss_keeps_all_that_the_shown_plan_keeps(start_cluster):
+    cluster = start_with_learners(start_cluster, 0)
+    commit_credit(cluster, 1, VOTERS)
+    replace_disks(cluster, VOTERS[:2])
+    plan = cluster.run_with_config("accept-loss", check=False).stdout
+    assert "resume from the log of replica-2" in plan
+
+    replace_disks(cluster, ["replica-2"])
+    assert_refusal(cluster, "the plan that was shown keeps", "accept-loss", "--confirm-data-loss")
+    cluster.run_with_config("accept-loss", check=False)
+    cluster.run_with_config("accept-loss", "--confirm-data-loss")
