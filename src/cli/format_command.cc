@@ -17,8 +17,12 @@ struct FormatArguments {
 // A formatted directory claims to have missed nothing, which is false once the cluster has served.
 Status check_not_founded(const Config& config, const std::string& node_name) {
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
-  for (const nlohmann::json& status : fetch_node_statuses(*client, config.replicas)) {
-    if (is_node_ready(status) || status.value("commit_position", uint64_t{0}) > 0) {
+  // A proxy also reaches the members that an outdated file lacks.
+  std::vector<NodeConfig> nodes = config.replicas;
+  nodes.insert(nodes.end(), config.proxies.begin(), config.proxies.end());
+  for (const nlohmann::json& status : fetch_node_statuses(*client, nodes)) {
+    const bool is_replica = config.find_replica_index(status.value("name", "")).is_ok();
+    if (is_node_ready(status) || (is_replica && status.value("commit_position", uint64_t{0}) > 0)) {
       return make_error(
           "the cluster has been founded, as {} shows; start {} without formatting, and it will "
           "copy the state from its peers",
