@@ -15,6 +15,7 @@ constexpr Duration kPollInterval = 20ms;
 struct ConfirmDiskArguments {
   std::string config_path;
   std::string replica_name;
+  bool ignores_shutdown_peers = false;
 };
 
 struct DiskStatus {
@@ -22,6 +23,8 @@ struct DiskStatus {
   std::string reason;
   std::vector<std::string> awaited_shutdown_peers;
   std::vector<std::string> active_voters;  // Those from which the replica receives.
+
+  bool is_waiting() const { return is_unconfirmed(state) || !awaited_shutdown_peers.empty(); }
 };
 
 Result<DiskStatus> fetch_disk_status(const MemberSurvey& survey, const NodeConfig& replica) {
@@ -59,14 +62,16 @@ std::optional<std::string_view> describe_refusal(DiskState state) {
 }
 
 // Without these peers, a confirmation would stay pending, and take effect at an unknown time.
-Status check_peers(const std::string& name, const DiskStatus& status, size_t min_peer_count) {
-  if (!status.awaited_shutdown_peers.empty()) {
+Status check_peers(const ConfirmDiskArguments& arguments, const DiskStatus& status,
+                   size_t min_peer_count) {
+  const std::string& name = arguments.replica_name;
+  if (!status.awaited_shutdown_peers.empty() && !arguments.ignores_shutdown_peers) {
     return make_error(
         "nothing was changed: {} first needs a replica that it reached at its last stop; start {}, "
-        "on an empty directory if its disk is lost",
+        "on an empty directory if its disk is lost, or see --without-shutdown-peers",
         name, fmt::join(status.awaited_shutdown_peers, " or "));
   }
-  if (!is_unconfirmed(status.state) || status.active_voters.size() >= min_peer_count) return {};
+  if (!status.is_waiting() || status.active_voters.size() >= min_peer_count) return {};
   return make_error(
       "nothing was changed: {} receives from {} other replicas, and a majority needs {}; start or "
       "reconnect them first",
@@ -74,12 +79,12 @@ Status check_peers(const std::string& name, const DiskStatus& status, size_t min
 }
 
 // A replica that has just started has not yet received from its peers.
-Result<DiskStatus> wait_for_peers(const MemberSurvey& survey, const NodeConfig& replica,
-                                  size_t min_peer_count) {
+Result<DiskStatus> wait_for_peers(const ConfirmDiskArguments& arguments, const MemberSurvey& survey,
+                                  const NodeConfig& replica, size_t min_peer_count) {
   const MonotonicTime deadline = read_monotonic_time() + kActionStatusTimeout;
   while (true) {
     CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(survey, replica));
-    const Status result = check_peers(replica.name, status, min_peer_count);
+    const Status result = check_peers(arguments, status, min_peer_count);
     if (result) return status;
     if (read_monotonic_time() >= deadline) return result.get_error();
     std::this_thread::sleep_for(kPollInterval);
@@ -131,8 +136,8 @@ Status confirm_disk(const ConfirmDiskArguments& arguments) {
                           find_voter_index(config, arguments.replica_name));
   const NodeConfig& replica = config.replicas[index];
   CIDREL_ASSIGN_OR_RETURN(DiskStatus status,
-                          wait_for_peers(survey, replica, config.replicas.size() / 2));
-  if (is_unconfirmed(status.state)) {
+                          wait_for_peers(arguments, survey, replica, config.replicas.size() / 2));
+  if (status.is_waiting()) {
     // Further peers may have started meanwhile.
     CIDREL_ASSIGN_OR_RETURN(const MemberSurvey newest,
                             MemberSurvey::collect(arguments.config_path));
@@ -140,7 +145,11 @@ Status confirm_disk(const ConfirmDiskArguments& arguments) {
       return make_error("nothing was changed: the voters have changed; repeat the command");
     CIDREL_RETURN_IF_ERROR(check_disk_is_not_contradicted(newest, replica.name, status));
   }
-  const bool was_unconfirmed = is_unconfirmed(status.state);
+  const bool was_unconfirmed = status.is_waiting();
+  if (!status.awaited_shutdown_peers.empty()) {
+    CIDREL_RETURN_IF_ERROR(survey.get_admin_client().call(
+        replica, "drop_shutdown_record", nlohmann::json::object(), kActionStatusTimeout));
+  }
   // A confirmed replica may wait because a peer of its last clean stop has been replaced.
   if (was_unconfirmed || status.state == DiskState::kConfirmed) {
     CIDREL_RETURN_IF_ERROR(survey.get_admin_client().call(
@@ -165,6 +174,9 @@ void register_confirm_disk_command(CliCommand& root, const CliContext& /*context
       .add_option("name", &arguments->replica_name,
                   "The replica. If its disk was rolled back, acknowledged writes can be lost")
       .require();
+  command.add_option("--without-shutdown-peers", &arguments->ignores_shutdown_peers,
+                     "Also end the wait for the replicas that it reached at its last stop. Until "
+                     "one of those is back, a rollback of this disk can lose acknowledged writes");
   command.set_action([arguments] { return confirm_disk(*arguments); });
 }
 

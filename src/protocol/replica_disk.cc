@@ -177,6 +177,19 @@ Status Replica::confirm_disk(ClockReading now) {
   return {};
 }
 
+Status Replica::drop_shutdown_record() {
+  if (find_awaited_shutdown_peers() == 0) return {};
+  if (!registration_) {
+    return make_error("too few replicas have answered {}; repeat the command",
+                      describe_replica(context_.self));
+  }
+  log_event(LogLevel::kWarning, "shutdown_peer_replaced",
+            "the operator lets this replica take part without {}",
+            format_replicas(find_awaited_shutdown_peers()));
+  context_.metadata.clear_shutdown_record();
+  return {};
+}
+
 void Replica::prepare_shutdown() {
   if (!is_participating()) return;
   context_.log.write_commit_marker();
@@ -242,8 +255,8 @@ void Replica::report_disk_state(ReplicaStatus& status) const {
     status.awaits_disk_confirmation = true;
     status.reason = fmt::format(
         "this replica stopped cleanly while it reached only {}, and takes no part until one of "
-        "those answers; start one, with an empty data directory if its disk is lost. `cidrel "
-        "confirm-disk` does not end this wait",
+        "those answers; start one, with an empty data directory if its disk is lost. If none "
+        "can start, see `cidrel confirm-disk --without-shutdown-peers`",
         format_replicas(status.awaited_shutdown_peers));
     return;
   }

@@ -43,3 +43,21 @@ def test_peer_does_not_advise_confirm_disk_while_a_shutdown_peer_is_missing(star
     wait_until(lambda: cluster.get_node_status(other_peer)["protocol_state"] != "restarting")
     reason = wait_for_field(cluster, other_peer, "unconfirmed_replicas", [REBOOTED])["reason"]
     assert "confirm-disk" not in reason and "at its last stop" in reason
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_operator_ends_the_wait_for_a_shutdown_peer(start_cluster, is_rebooted):
+    cluster, (_, shutdown_peer), (other_peer,) = start_bare_majority(start_cluster, 3)
+    log_id = cluster.get_node_status(REBOOTED)["log_id"]
+    if is_rebooted:
+        power_off_replicas(cluster, REBOOTED, is_planned=True)
+    else:
+        cluster.stop_node(REBOOTED)
+    cluster.kill_nodes(shutdown_peer)
+    for name in REBOOTED, other_peer:
+        cluster.start_node(name)
+    status = wait_for_field(cluster, REBOOTED, "awaited_shutdown_peers", [shutdown_peer])
+    assert "--without-shutdown-peers" in status["reason"]
+    cluster.run_with_config("confirm-disk", REBOOTED, "--without-shutdown-peers")
+    commit_credit(cluster, 2)
+    assert cluster.get_node_status(REBOOTED)["log_id"] == log_id
