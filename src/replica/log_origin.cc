@@ -34,7 +34,8 @@ Result<LogOrigin> LogOrigin::open(FileSystem& file_system, const std::string& di
 }
 
 Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manifest,
-                                std::string_view cluster_id) const {
+                                std::string_view cluster_id,
+                                const LineageSource& fetch_peer_lineages) const {
   const LogLineage wal_lineage =
       restored.lineage.value_or(derive_lineage(cluster_id, get_epoch(restored.metadata.view)));
   if (manifest != nullptr) {
@@ -51,7 +52,17 @@ Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manif
       restored.lineage = lineage_;
       restored.metadata.disk_state = DiskState::kIncomplete;
     }
-    CIDREL_RETURN_IF_ERROR(check_checkpoint(restored, *manifest, is_change_lost && !needs_lineage));
+    const Status status = check_checkpoint(restored, *manifest, is_change_lost && !needs_lineage);
+    if (!status && lineage_.id == LogId{} && fetch_peer_lineages) {
+      LogOrigin assumed = *this;
+      for (const LogLineage& lineage : fetch_peer_lineages()) {
+        assumed.lineage_ = lineage;
+        if (!lineage.is_renewal_pending() &&
+            assumed.has_lost_log_change(restored, wal_lineage, *manifest))
+          return assumed.check_replica(restored, manifest, cluster_id);
+      }
+    }
+    CIDREL_RETURN_IF_ERROR(status);
   }
   if (!restored.lineage) restored.lineage = wal_lineage;
   // The lineage may predate the majority that has committed the checkpoint's last entry.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <vector>
+
 #include "protocol/log/wal_replay.h"
 #include "storage/checkpoint/manifest.h"
 
@@ -12,15 +15,19 @@ class Replica;
 // when either comes from another log (journal/log-identity.md). The functions block.
 class LogOrigin {
  public:
+  // Blocks. Returns the lineages of the members that answer.
+  using LineageSource = std::function<std::vector<LogLineage>()>;
+
   // A missing or damaged file names no log.
   static Result<LogOrigin> open(FileSystem& file_system, const std::string& directory);
 
   // Fails if the write-ahead log or `manifest`, which may be null, belongs to another log. If they
   // only may, it marks `restored` as incomplete, so that a recovery compares the log's hash. It
   // also derives the lineage that release 0.1.0 did not store, and restores one that the
-  // write-ahead log has lost.
+  // write-ahead log has lost. Without the file, a peer's lineage may relate the two instead.
   Status check_replica(RestoredReplica& restored, const Manifest* manifest,
-                       std::string_view cluster_id) const;
+                       std::string_view cluster_id,
+                       const LineageSource& fetch_peer_lineages = {}) const;
   // Call it in every iteration. It writes only once a change of the log is durable in `wal`.
   void update_file(const Replica& replica, const WriteAheadLog& wal, const History& history,
                    std::string_view cluster_id);

@@ -106,7 +106,6 @@ def test_wal_truncated_before_a_renewal_recovers(start_cluster, renewal_count):
     assert read_request_ids(cluster) == request_ids
 
 
-@pytest.mark.xfail(strict=True, reason="only identity.lineage tells this from a mixed directory")
 def test_wal_truncated_before_a_renewal_recovers_without_the_lineage(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER)
     truncate_wal_before_renewals(cluster, 1)
