@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "disk/data_layout.h"
 #include "disk/file_util.h"
+#include "history/archive/archive_reader.h"
 #include "net/old_release.h"
 #include "node/json_text.h"
 #include "protocol/types/quorum.h"
@@ -39,28 +40,42 @@ class LineFile {
         path_(join_path(directory_, name)) {}
 
   Status append_line(const std::string& line) {
-    if (!writer_) {
-      CIDREL_RETURN_IF_ERROR(file_system_.create_directories(directory_));
-      CIDREL_ASSIGN_OR_RETURN(writer_, SequentialFileWriter::create(file_system_, path_));
-    }
     ++line_count_;
-    return writer_->append(line + '\n');
+    return write_line(line);
+  }
+
+  // Records that the entries from `first` to `last` are unreadable. `unit` is plural.
+  Status append_omission(std::string_view unit, uint64_t first, uint64_t last) {
+    omitted_count_ += last - first + 1;
+    return write_line(fmt::format(R"({{"omitted_{}":[{},{}]}})", unit, first, last));
   }
 
   Status finish_file() {
     if (!writer_) return {};
     CIDREL_RETURN_IF_ERROR(writer_->finish());
     log_event(LogLevel::kWarning, "writes_abandoned",
-              "{} has {} writes that the cluster's log may lack", path_, line_count_);
+              "{} has {} writes that the cluster's log may lack{}", path_, line_count_,
+              omitted_count_ == 0
+                  ? ""
+                  : fmt::format(", and omits {} unreadable entries", omitted_count_));
     return {};
   }
 
  private:
+  Status write_line(const std::string& line) {
+    if (!writer_) {
+      CIDREL_RETURN_IF_ERROR(file_system_.create_directories(directory_));
+      CIDREL_ASSIGN_OR_RETURN(writer_, SequentialFileWriter::create(file_system_, path_));
+    }
+    return writer_->append(line + '\n');
+  }
+
   FileSystem& file_system_;
   const std::string directory_;
   const std::string path_;
   std::unique_ptr<SequentialFileWriter> writer_;
   uint64_t line_count_ = 0;
+  uint64_t omitted_count_ = 0;
 };
 
 std::string format_command(const ParsedCommand& command) {
@@ -200,8 +215,8 @@ bool AbandonedWriteSaver::save_committed_writes(const Replica::AbandonedState& s
   const auto status = std::make_shared<Status>();
   runner_->submit(
       [this, status, entries = std::move(entries), source = *state.source,
-       epoch = get_epoch(state.commit_view)] {
-        *status = copy_history(source, epoch);
+       epoch = get_epoch(state.commit_view), log_id = parameters_.get_checkpoint_log_id()] {
+        *status = copy_history(source, epoch, log_id);
         if (*status) *status = copy_unexecuted_entries(entries, epoch);
       },
       [this, status, progress, time = state.time] {
@@ -236,7 +251,7 @@ Result<std::optional<Position>> AbandonedWriteSaver::find_branch_position(Replic
   return std::optional(position);
 }
 
-Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch) {
+Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch, uint64_t log_id) {
   History& history = parameters_.history;
   CIDREL_ASSIGN_OR_RETURN(const HistoryPage end, history.read({.from = {1}, .max_count = 0}));
   PositionRange range{{1}, end.last_position};
@@ -246,13 +261,30 @@ Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch) {
   range.first = branch_position.value_or(range.first);
   LineFile file(parameters_.file_system, parameters_.data_directory,
                 fmt::format("epoch-{}-positions-{}-{}.jsonl", epoch, range.first, range.last));
+  // Without the branch position, nearly all trimmed entries are in the new log too.
+  std::optional<HistoryArchive> archive;
+  std::optional<ArchiveReader> archive_reader;
+  if (parameters_.archive_store && branch_position) {
+    archive_reader.emplace(archive.emplace(parameters_.archive_store, parameters_.cluster_id),
+                           [log_id] { return std::optional(LogIdentity{log_id}); });
+  }
   for (Position position = range.first; position <= range.last;) {
     if (!runner_->pause_for({})) return make_error("the replica is stopping");
-    const Result<HistoryPage> page = history.read({.from = position, .is_archive_allowed = false});
+    Result<HistoryPage> page = history.read({.from = position, .is_archive_allowed = false});
     if (!page && !indicates_absent_entry(page.get_error())) return page.get_error();
-    // A missing or damaged entry must not keep the replica from its new log.
+    const Position next_local_position =
+        std::max(position + 1, page ? page->oldest_position : Position());
+    if ((!page || page->entry_count == 0) && archive_reader) {
+      page = archive_reader->read({.from = position}, range.last);
+      if (!page && !indicates_unreadable_entry(page.get_error())) archive_reader.reset();
+    }
+    // Neither a lost entry nor an outage of the archive may keep the replica from its new log.
     if (!page || page->entry_count == 0) {
-      position = std::max(position + 1, page ? page->oldest_position : Position());
+      const Position end = page && page->oldest_position > position
+                               ? std::min(page->oldest_position, next_local_position)
+                               : next_local_position;
+      CIDREL_RETURN_IF_ERROR(file.append_omission("positions", position.value, end.value - 1));
+      position = end;
       continue;
     }
     // Without the branch position, only a comparison shows which writes the new log has kept.
@@ -292,7 +324,10 @@ Status AbandonedWriteSaver::copy_unexecuted_entries(const UnexecutedEntries& ent
     const auto stored_entries = page ? page->decode_entries() : std::nullopt;
     if (!stored_entries) {
       const bool is_missing = !page && page.get_error().error_number == ENOENT;
-      index = is_missing ? skip_missing_entries(log, index, entries.base_index) : index + 1;
+      const LogIndex end =
+          is_missing ? skip_missing_entries(log, index, entries.base_index) : index + 1;
+      CIDREL_RETURN_IF_ERROR(file.append_omission("indexes", index.value, end.value - 1));
+      index = end;
       continue;
     }
     for (const LogPageEntry& entry : *stored_entries) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -27,6 +28,10 @@ class AbandonedWriteSaver {
     Bytes request_id_key;
     PeerRpcClient& peers;  // Of the new log.
     TaskRunnerFactory& runner_factory;
+    std::shared_ptr<ObjectStore> archive_store;  // Null without an archive.
+    std::string cluster_id;
+    // Names the log whose archive has the entries that the history has trimmed.
+    std::function<uint64_t()> get_checkpoint_log_id;
   };
 
   explicit AbandonedWriteSaver(Parameters parameters);
@@ -51,7 +56,7 @@ class AbandonedWriteSaver {
 
   Result<std::optional<Position>> find_branch_position(ReplicaIndex source, PositionRange range,
                                                        uint64_t epoch);
-  Status copy_history(ReplicaIndex source, uint64_t epoch);
+  Status copy_history(ReplicaIndex source, uint64_t epoch, uint64_t log_id);
   Status copy_unexecuted_entries(const UnexecutedEntries& entries, uint64_t epoch);
 
   const Parameters parameters_;
