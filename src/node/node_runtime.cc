@@ -327,15 +327,17 @@ class NodeRuntime::Implementation {
       discovery_runner_ = runner_factory_->create_runner("discovery", TaskPriority::kBackground);
     const auto reports = std::make_shared<std::vector<MembershipReport>>();
     discovery_runner_->submit(
-        [this, reports, members = std::move(request.members),
+        [this, reports, members = std::move(request.members), membership = gate_->get_membership(),
          key_ring = transport_->get_key_ring()] {
           RpcClient client(key_ring);
           client.limit_packet_size(transport_->get_probed_size());
           const FaultPlan plan = fault_injector_->copy_plan();
           *reports = fetch_membership_reports(
               client, collect_discovery_tables(), kDiscoveryTimeout, [&](const std::string& peer) {
+                // The file's other replicas may have succeeded the silent members.
                 return peer != node_.name &&
-                       (members.empty() || std::ranges::count(members, peer, &Member::name) > 0) &&
+                       (members.empty() || !membership.find_member(peer) ||
+                        std::ranges::count(members, peer, &Member::name) > 0) &&
                        permits_call(plan, node_.name, peer, kDiscoveryTimeout);
               });
         },

@@ -535,13 +535,17 @@ void Replica::discard_abandoned_state() {
   } else if (!learner_) {
     start_recovery("the state has been discarded");
   }
+  clear_log_and_state();
+  if (stays_complete) resume_from_metadata();
+}
+
+void Replica::clear_log_and_state() {
   context_.metadata.set_checkpoint_index({});
   context_.metadata.persist();
   context_.log.clear();
   context_.execution.discard_state();
   context_.clear_commit_view();
   compactor_.update({});
-  if (stays_complete) resume_from_metadata();
 }
 
 Status Replica::transfer_leadership(ClockReading now, std::optional<ReplicaIndex> successor) {

@@ -88,6 +88,9 @@ class Replica {
   // Takes the operator's word that the disk was not rolled back. It is idempotent, and durable once
   // ReplicaStatus::disk_state is kConfirmed. Fails for a disk that is incomplete, new or a copy.
   Status confirm_disk(ClockReading now);
+  // Takes the operator's word that the disk will not return to its ShutdownRecord, whose peers
+  // still have their tokens. Fails until enough other peers have answered.
+  Status drop_shutdown_record();
   void set_archive_evidence(const ArchiveEvidence& evidence) {
     commit_witnesses_.set_archive_evidence(evidence);
   }
@@ -134,6 +137,8 @@ class Replica {
   }
   // Leaves the log for `lineage`, which has replaced it in the epoch of `view`.
   void join_successor_log(ClockReading now, const LogLineage& lineage, View view);
+  // Empties a replica whose accepted loss no majority has joined. Call it until the log is empty.
+  void discard_unestablished_log(ClockReading now);
   // Stops taking part, and keeps the disk, which may hold the last copy of some writes.
   void stop_on_contradiction(std::string reason);
   bool has_learner_source() const { return learner_ && learner_->has_source(); }
@@ -232,6 +237,7 @@ class Replica {
   // Ends the role, lets `change_log` advance the commit point, and resumes.
   void restart_role(View commit_view, const std::function<void()>& change_log);
   void discard_abandoned_state();
+  void clear_log_and_state();
   AbandonedState describe_abandoned_state() const;
 
   ReplicaInputs inputs_;

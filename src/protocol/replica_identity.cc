@@ -66,6 +66,13 @@ void Replica::join_successor_log(ClockReading now, const LogLineage& lineage, Vi
   join_majority_log({.lineage = lineage, .view = view});
 }
 
+void Replica::discard_unestablished_log(ClockReading now) {
+  inputs_.now = now;
+  if (learner_ || get_lineage().is_established) return;
+  if (!recovery_) start_recovery("no majority has accepted the loss, and the previous log serves");
+  if (context_.execution.prepare_discard()) clear_log_and_state();
+}
+
 void Replica::join_majority_log(const LineageTracker::MajorityLog& majority) {
   const bool is_new = is_newly_formatted();
   log_event(LogLevel::kInfo, "log_joined", "joining log_id {:?}, which a majority has joined",

@@ -106,15 +106,19 @@ Status GenerationManager::record_initial_membership(const RestoredReplica& resto
 }
 
 // No peer vouches for a sole voter's disk. If that disk may be an old one, the file's further
-// replicas may be the voters of a generation that it has forgotten.
+// replicas, or two of its learners, may be the voters of a generation that it has forgotten. A copy
+// resumes under a new LogId, so it does not wait for its learners.
 bool GenerationManager::may_have_later_voters(const RestoredReplica& restored) const {
   const ReplicaIdentity& identity = parameters_.identity;
-  return membership_.get_voter_count() == 1 &&
-         membership_.find_voter_index(parameters_.member.name) &&
-         !parameters_.member.unknown_replicas.empty() && restored.metadata.is_complete() &&
-         (identity.disk_trust == DiskTrust::kCopied ||
-          (identity.disk_trust == DiskTrust::kOriginal && identity.lacks_high_water_mark &&
-           !parameters_.trusts_rebooted_disks));
+  if (membership_.get_voter_count() != 1 ||
+      !membership_.find_voter_index(parameters_.member.name) || !restored.metadata.is_complete()) {
+    return false;
+  }
+  const bool is_rebooted = identity.disk_trust == DiskTrust::kOriginal &&
+                           identity.lacks_high_water_mark && !parameters_.trusts_rebooted_disks;
+  return parameters_.member.unknown_replicas.empty()
+             ? is_rebooted && membership_.learners.size() >= 2
+             : is_rebooted || identity.disk_trust == DiskTrust::kCopied;
 }
 
 // A ready replica has a serving majority of its generation, so that is no wrong guess.
@@ -166,6 +170,13 @@ ReplicaStatus GenerationManager::get_status() const {
         is_copy ? "is a copy" : "has rebooted", parameters_.member.name,
         fmt::join(parameters_.member.unknown_replicas, ", "),
         is_copy ? "" : ", or run `cidrel confirm-disk`");
+    if (parameters_.member.unknown_replicas.empty()) {
+      status.reason = fmt::format(
+          "this disk has rebooted, and its only voter is {}, but the learners {} may have become "
+          "voters since; start one. If the disk was not rolled back, `cidrel confirm-disk` resumes "
+          "without them",
+          parameters_.member.name, fmt::join(list_member_names(membership_.learners), ", "));
+    }
   } else if (is_suspended()) {
     status.state = ReplicaState::kLearning;
     status.is_leader = false;
@@ -288,6 +299,10 @@ Status GenerationManager::adopt_offer(ClockReading now) {
     if (role_ == MemberRole::kSuspended) role_ = MemberRole::kLearner;
     replica_->stop_on_contradiction(std::move(reason));
     selector_ = {};  // Its log no longer counts as having served recently.
+    return {};
+  }
+  if (action == Action::kDiscard) {
+    replica_->discard_unestablished_log(now);
     return {};
   }
   Membership& next = report.membership;

@@ -23,8 +23,9 @@ ReportedLog GenerationManager::describe_log() {
 }
 
 bool GenerationManager::handle_announcement(const MembershipReport& report) {
-  if (!ReplicaMembershipSelector::accepts_announcement(replica_->describe_member(membership_),
-                                                       report)) {
+  const LocalMember own = replica_->describe_member(membership_);
+  if (!ReplicaMembershipSelector::accepts_announcement(own, report)) {
+    selector_.record_announcement(poll_time_, own, report.membership);
     return false;
   }
   offer_membership(report.membership);
@@ -36,6 +37,15 @@ void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) 
   if (parameters_.execution.is_discarding() || offer_) return;
   offer_ =
       selector_.evaluate_discovery(poll_time_, replica_->describe_member(membership_), reports);
+  // An empty learner has its Membership from this voter.
+  const auto vouches_for_generation = [&](const MembershipReport& report) {
+    return report.log.name != parameters_.member.name &&
+           report.membership.is_same_generation(membership_) &&
+           (report.log.lineage.id != LogId{} || lacks_reported_log(report));
+  };
+  if (!offer_ && parameters_.member.unknown_replicas.empty() &&
+      std::ranges::any_of(reports, vouches_for_generation))
+    awaits_confirmation_ = false;
 }
 
 void GenerationManager::offer_membership(const Membership& membership) {

@@ -90,7 +90,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
           options.wal, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
   CIDREL_RETURN_IF_ERROR(node->log_origin_.check_replica(
-      restored, node->storage_->get_checkpoint_store().pin_published().get(), storage.cluster_id));
+      restored, node->storage_->get_checkpoint_store().pin_published().get(), storage.cluster_id,
+      environment.fetch_peer_lineages));
   CIDREL_ASSIGN_OR_RETURN(
       node->origin_,
       DirectoryOrigin::open(storage.file_system, storage.directory, identity.get_instance_name(),
@@ -120,10 +121,19 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   }
   node->page_service_ = std::make_unique<LogPageService>(
       peer_list, *node->stored_log_, *node->peers_, environment.wal_runner_factory);
+  std::shared_ptr<ObjectStore> archive_store = storage.archive_store;
+  if (!archive_store) {
+    CIDREL_ASSIGN_OR_RETURN(archive_store,
+                            create_object_store(storage.file_system, options.history.archive, ""));
+  }
+  const auto get_checkpoint_log_id = [&engine = *node->storage_] {
+    const CheckpointPin manifest = engine.get_checkpoint_store().pin_published();
+    return manifest ? manifest->log_id : 0;
+  };
   AbandonedWriteSaver& saver = node->abandoned_write_saver_.emplace(AbandonedWriteSaver::Parameters{
       storage.file_system, storage.directory, node->get_history(), *node->stored_log_,
-      storage.state_machine, storage.request_id_key, *node->peers_,
-      environment.wal_runner_factory});
+      storage.state_machine, storage.request_id_key, *node->peers_, environment.wal_runner_factory,
+      archive_store, storage.cluster_id, get_checkpoint_log_id});
   const auto create_replica = [&node = *node, &saver, protocol](const ReplicaIdentity& role,
                                                                 RestoredReplica state,
                                                                 ClockReading now) {
@@ -145,11 +155,6 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
            *node->router_, peer_list, replica_identity, protocol.trust_rebooted_disks,
            create_replica, infer_versions, saver},
           std::move(restored), read_clock()));
-  std::shared_ptr<ObjectStore> archive_store = storage.archive_store;
-  if (!archive_store) {
-    CIDREL_ASSIGN_OR_RETURN(archive_store,
-                            create_object_store(storage.file_system, options.history.archive, ""));
-  }
   // While the mark excludes a rollback, later archived entries can only be those of a clone.
   if (archive_store && node->origin_.was_mark_missing()) {
     node->archive_witness_.emplace(std::move(archive_store), storage.cluster_id,

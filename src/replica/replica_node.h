@@ -47,6 +47,7 @@ struct ReplicaNodeEnvironment {
   // See StorageClient's `wake_server`.
   std::function<void(bool is_urgent)> wake_execution = [](bool) {};
   MemberEnvironment member;  // It determines the index and the count of `storage`.
+  LogOrigin::LineageSource fetch_peer_lineages = [] { return std::vector<LogLineage>(); };
 };
 
 // One replica without its sockets, threads and clock: the protocol, the write-ahead log and the

@@ -1,9 +1,11 @@
 #include "replica/replica_process.h"
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/huge_page_allocator.h"
 #include "base/logging.h"
+#include "clock/software_clock.h"
 #include "config/member_config.h"
 #include "config/release.h"
 #include "config/secrets.h"
@@ -60,6 +62,8 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::transfer_leadership, this));
     runtime.register_admin_method("confirm_disk",
                                   std::bind_front(&ReplicaService::confirm_disk, this));
+    runtime.register_admin_method("drop_shutdown_record",
+                                  std::bind_front(&ReplicaService::drop_shutdown_record, this));
     runtime.register_admin_method("get_log_hash",
                                   std::bind_front(&ReplicaService::get_log_hash, this));
     runtime.register_admin_method("read_gap_page",
@@ -217,17 +221,26 @@ class ReplicaService final : public NodeService {
     return json::object();
   }
 
+  Result<json> drop_shutdown_record(const json& /*request*/) {
+    CIDREL_RETURN_IF_ERROR(node_.get_replica().drop_shutdown_record());
+    return json::object();
+  }
+
   Result<json> preview_loss(const json& request) {
-    return json{{"previous_source",
-                 std::exchange(previewed_source_, request.value("source", previewed_source_))}};
+    json response = {{"previous_source", previewed_plan_.value("source", "")},
+                     {"previous_plan", previewed_plan_}};
+    if (request.contains("source")) previewed_plan_ = request;
+    return response;
   }
 
   Result<json> read_gap_page(const json& request) {
     constexpr uint64_t kPageBytes = 256 << 10;
     const LogPoint point{.index = {request.at("index").get<uint64_t>()},
                          .hash = {.low = request.at("low"), .high = request.at("high")}};
-    CIDREL_ASSIGN_OR_RETURN(const LogPage page,
-                            node_.get_replica().get_gap_suffix().read_page(point, kPageBytes));
+    const GapSuffix& suffix = node_.get_replica().get_gap_suffix();
+    if (point.index < suffix.get_last_index() && !suffix.continues(point))
+      return json{{"is_other_log", true}};
+    CIDREL_ASSIGN_OR_RETURN(const LogPage page, suffix.read_page(point, kPageBytes));
     const Bytes encoded = encode_values(page.range, page.entries);
     const LogPoint& last = page.range.last;
     return json{
@@ -250,6 +263,12 @@ class ReplicaService final : public NodeService {
 
   Result<LossPlan> parse_plan_with_pages(const json& request) const {
     LossPlan plan = parse_loss_plan(request);
+    const Replica& replica = node_.get_replica();
+    if (const LogIndex index{request.value("source_last_index", uint64_t{0})};
+        replica.get_log_id() != plan.lineage.id && replica.get_log().get_last_index() < index) {
+      return make_error("the plan keeps this log through index {}, but it now ends at index {}",
+                        index, replica.get_log().get_last_index());
+    }
     const uint64_t page_count = request.value("gap_page_count", uint64_t{0});
     if (page_count == 0) return plan;
     if (page_count != gap_pages_.size()) {
@@ -263,7 +282,7 @@ class ReplicaService final : public NodeService {
   Result<json> accept_loss(const json& request) {
     CIDREL_ASSIGN_OR_RETURN(const LossPlan plan, parse_plan_with_pages(request));
     CIDREL_RETURN_IF_ERROR(node_.get_generations().accept_loss(runtime_.read_clock(), plan));
-    previewed_source_.clear();
+    previewed_plan_ = json::object();
     gap_pages_.clear();
     return json::object();
   }
@@ -296,8 +315,8 @@ class ReplicaService final : public NodeService {
   ReplicaNode& node_;
   ExecutionThread& execution_thread_;
   BootstrapRecord& bootstrap_record_;
-  std::string previewed_source_;    // Of the last plan that accept-loss has shown.
-  std::vector<LogPage> gap_pages_;  // From stage_gap_page().
+  json previewed_plan_ = json::object();  // The last that accept-loss has shown.
+  std::vector<LogPage> gap_pages_;        // From stage_gap_page().
   FileSystem& file_system_;
   bool has_id_loss_plan_file_ = false;
   DiskWaitReporter disk_wait_reporter_;
@@ -323,6 +342,20 @@ Status offer_later_generation(const Config& config, const std::string& name,
   CIDREL_ASSIGN_OR_RETURN(auto reports, fetch_reports_at_start(peers, name));
   generations.handle_discovery(std::move(reports));
   return {};
+}
+
+// The peers may be starting too.
+std::vector<LogLineage> fetch_peer_lineages(const Config& config, const std::string& name) {
+  std::vector<LogLineage> lineages;
+  const MonotonicTime deadline = read_monotonic_time() + kPeerStartTimeout;
+  for (; lineages.empty() && read_monotonic_time() < deadline; std::this_thread::sleep_for(100ms)) {
+    const Result<std::vector<MembershipReport>> reports = fetch_reports_at_start(config, name);
+    if (!reports) break;
+    for (const MembershipReport& report : *reports) {
+      if (report.log.lineage.id != LogId{}) lineages.push_back(report.log.lineage);
+    }
+  }
+  return lineages;
 }
 
 // Returns true if the replica must start again, in another slot.
@@ -385,7 +418,9 @@ Result<bool> run_replica(const Config& config, const std::string& name,
       .wake_execution =
           std::bind_front(&ExecutionThread::announce_requests, execution_thread.get()),
       .member = {name, membership, get_supported_versions(state_machine), publish_membership,
-                 list_unknown_replicas(config, membership)}};
+                 list_unknown_replicas(config, membership)},
+      .fetch_peer_lineages =
+          [&] { return fetch_peer_lineages(add_member_tables(config, membership), name); }};
   CIDREL_ASSIGN_OR_RETURN(const auto node, ReplicaNode::open(environment, options, [&] {
                             return runtime->read_clock();
                           }));

@@ -1,5 +1,7 @@
 #include "protocol/membership/replica_membership_selector.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -16,6 +18,8 @@ using Reports = std::span<const MembershipReport>;
 constexpr Duration kOutageTimeout = 10s;
 // A log that returns from an outage may serve for a moment before its first discovery stops it.
 constexpr Duration kTakeoverConfirmationTime = 1500ms;
+// It spans several discoveries.
+constexpr Duration kMemberSilenceTime = 3s;
 
 bool holds_point(const ReplicaLog& log, const LogPoint& point) {
   return point.index >= log.get_base_index() && point.index <= log.get_last_index() &&
@@ -140,6 +144,33 @@ bool may_rewind(const LocalMember& own, const Membership& served) {
          get_generation(own.commit_view) <= served.get_generation();
 }
 
+// Whether an accepted loss lies between `ancestor` and `lineage`, which is in `view`.
+bool has_accepted_loss_since(const LogLineage& lineage, View view, LogId ancestor) {
+  const RenewalPoint* point = lineage.find_renewal_point(ancestor);
+  return get_epoch(view) > 0 && (point == nullptr || get_epoch(point->view) < get_epoch(view));
+}
+
+// Whether the two logs come from separate accepted losses of a common ancestor.
+bool is_sibling_loss(const LocalMember& own, const MembershipReport& report) {
+  const LogLineage& lineage = report.log.lineage;
+  if (lineage.id == own.lineage.id || own.lineage.is_renewal_pending() ||
+      lineage.replaces_log(own.lineage.id) || own.lineage.replaces_log(lineage.id) ||
+      can_exchange_messages(report.membership, own.membership)) {
+    return false;
+  }
+  const auto ancestor = std::ranges::find_if(own.lineage.replaced_ids,
+                                             [&](LogId id) { return lineage.replaces_log(id); });
+  return ancestor != own.lineage.replaced_ids.end() &&
+         has_accepted_loss_since(own.lineage, own.view, *ancestor) &&
+         has_accepted_loss_since(lineage, report.log.view, *ancestor);
+}
+
+// Whether the member has joined an accepted loss that has neither a majority nor an entry.
+bool is_in_unfinished_loss(const LocalMember& own) {
+  return !own.lineage.is_established && !own.lineage.is_renewed &&
+         get_epoch(own.log.get_point(own.log.get_last_index()).key.view) < get_epoch(own.view);
+}
+
 }  // namespace
 
 bool contradicts_seal(const Membership& membership, const ReplicaLog& log, View commit_view) {
@@ -178,6 +209,45 @@ bool ReplicaMembershipSelector::accepts_announcement(const LocalMember& own,
          belongs_to_log(own, own.lineage.get_stable_id(), report);
 }
 
+void ReplicaMembershipSelector::record_announcement(MonotonicTime now, const LocalMember& own,
+                                                    const Membership& announced) {
+  const auto known_count = std::ranges::count_if(announced.voters, [&](const Member& voter) {
+    return own.membership.find_member(voter.name) != nullptr;
+  });
+  // A clone has the members' names.
+  if (!unknown_successor_ && !own.is_blank() && announced.epoch > get_epoch(own.view) &&
+      descends_from_log(announced, own.lineage.get_stable_id()) &&
+      2 * known_count < std::ssize(announced.voters)) {
+    unknown_successor_ = {now, announced};
+  }
+}
+
+std::optional<MembershipDecision> ReplicaMembershipSelector::find_unknown_successor(
+    MonotonicTime now, const LocalMember& own, Reports reports) {
+  // An answer of release 0.4.0 names nobody.
+  if (std::ranges::any_of(reports, lacks_reported_log)) unknown_successor_.reset();
+  if (!unknown_successor_) return std::nullopt;
+  for (const MembershipReport& report : reports) {
+    if (own.membership.find_member(report.log.name))
+      unknown_successor_->answered_members.insert(report.log.name);
+  }
+  if (now < unknown_successor_->time + kMemberSilenceTime) return std::nullopt;
+  const UnknownSuccessor successor = *std::exchange(unknown_successor_, std::nullopt);
+  // A takeover needs two members.
+  if (successor.membership.epoch <= get_epoch(own.view) ||
+      successor.answered_members.size() + 2 > own.membership.list_members().size()) {
+    return std::nullopt;
+  }
+  return MembershipDecision{
+      Action::kStop,
+      {successor.membership},
+      fmt::format("{} announce that accept-loss has replaced log_id {:?}, and this replica's file "
+                  "lacks them. Add their tables and restart it; if they are a clone, stop them "
+                  "first",
+                  fmt::join(list_member_names(successor.membership.voters), ", "),
+                  format_log_id(own.lineage.id))};
+}
+
 std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
     MonotonicTime now, const LocalMember& own, Reports reports) {
   has_discovered_ = true;
@@ -203,6 +273,7 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
   const MonotonicTime predecessor_time = std::exchange(predecessor_time_, kNever);
   if (auto decision = find_continuation(own, own_id, reports)) return decision;
   if (auto decision = find_forked_log(own, reports)) return decision;
+  if (auto decision = find_unknown_successor(now, own, reports)) return decision;
   const bool is_in_use = now - kOutageTimeout < serving_time_ || is_log_in_use(reports, own_id);
   if (auto decision = find_sibling_takeover(now, own, is_in_use, reports)) return decision;
   if (!current->log.is_serving) return std::nullopt;
@@ -223,26 +294,38 @@ bool ReplicaMembershipSelector::record_service(MonotonicTime now, bool is_servin
   return now - kOutageTimeout < serving_time_;
 }
 
-// Copies of the old voters may have renewed a log that the operator had already given up.
+// A log that the operator had already given up may have been renewed from copies, or have been the
+// source of a second accepted loss.
 std::optional<MembershipDecision> ReplicaMembershipSelector::find_sibling_takeover(
     MonotonicTime now, const LocalMember& own, bool is_in_use, Reports reports) {
-  const auto takeover = std::ranges::find_if(reports, [&](const MembershipReport& report) {
-    return report.log.is_serving && get_epoch(report.log.view) > get_epoch(own.view) &&
+  const auto replaces_renewed_log = [&](const MembershipReport& report) {
+    return get_epoch(report.log.view) > get_epoch(own.view) &&
            std::ranges::any_of(own.lineage.replaced_ids, [&](LogId id) {
              const RenewalPoint* point = own.lineage.find_renewal_point(id);
              return point != nullptr && get_epoch(point->view) == get_epoch(own.view) &&
                     report.log.lineage.replaces_log(id);
            });
+  };
+  const auto takeover = std::ranges::find_if(reports, [&](const MembershipReport& report) {
+    return report.log.is_serving && (replaces_renewed_log(report) || is_sibling_loss(own, report));
   });
   takeover_time_ = takeover == reports.end() ? kNever : std::min(takeover_time_, now);
-  if (takeover == reports.end() || (is_in_use && now - kTakeoverConfirmationTime < takeover_time_))
+  if (takeover == reports.end()) return std::nullopt;
+  const bool is_renewal = replaces_renewed_log(*takeover);
+  // Of two logs in use, the lower one stops first. It may have no address of the higher one, which
+  // therefore stops later.
+  const bool is_higher =
+      !is_renewal && std::pair(get_epoch(own.view), own.lineage.id) >
+                         std::pair(get_epoch(takeover->log.view), takeover->log.lineage.id);
+  if (is_in_use && now - (is_higher ? kOutageTimeout : kTakeoverConfirmationTime) < takeover_time_)
     return std::nullopt;
   return MembershipDecision{
       Action::kStop, *takeover,
-      fmt::format(
-          "log_id {:?} resumed from copies of a log that accept-loss has replaced by the "
-          "serving log_id {:?}, so this replica may have the only copy of acknowledged writes",
-          format_log_id(own.lineage.id), format_log_id(takeover->log.lineage.id))};
+      fmt::format("log_id {:?} {} a log that accept-loss has replaced by the serving log_id {:?}, "
+                  "so this replica may have the only copy of acknowledged writes",
+                  format_log_id(own.lineage.id),
+                  is_renewal ? "resumed from copies of" : "comes from another accept-loss of",
+                  format_log_id(takeover->log.lineage.id))};
 }
 
 std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_serving_log(
@@ -277,6 +360,8 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_serving_lo
        now - kOutageTimeout < predecessor_time_)) {
     return std::nullopt;
   }
+  if (own.lineage.replaces_log(lineage.id) && is_in_unfinished_loss(own))
+    return MembershipDecision{Action::kDiscard, serving};
   const bool is_sibling_renewal = lineage.is_renewed && !own.lineage.replaces_log(lineage.id) &&
                                   own.lineage.replaces_log(lineage.get_predecessor_id()) &&
                                   !own.lineage.is_renewed;

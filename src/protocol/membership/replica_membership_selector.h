@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -32,6 +33,7 @@ struct MembershipDecision {
     kJoinSuccessor,  // An accepted loss has replaced that log.
     kJoinRenewal,    // Copies of the disks continue that log, and lack nothing of this one.
     kRewind,         // It has taken no part in its generation, which the serving log lacks.
+    kDiscard,        // It alone has accepted a loss, and the log before that serves.
     kStop,           // Another log serves in place of its own.
   };
 
@@ -44,10 +46,13 @@ struct MembershipDecision {
 //
 // Anyone with the key can announce, such as a copy of the cluster that still has the learners'
 // addresses. So an announcement only moves a member forward within its log. It leaves that log
-// only for what a discovery finds at the addresses that it has itself.
+// only for what a discovery finds at the addresses that it has itself. The one exception stops
+// it: a successor of unknown voters, while the members that could have taken over are silent.
 class ReplicaMembershipSelector {
  public:
   static bool accepts_announcement(const LocalMember& own, const MembershipReport& report);
+  // For an announcement that it does not accept. A discovery of all members must follow.
+  void record_announcement(MonotonicTime now, const LocalMember& own, const Membership& announced);
   // `reports` are the answers to a discovery, and the member's own report from its start.
   std::optional<MembershipDecision> evaluate_discovery(MonotonicTime now, const LocalMember& own,
                                                        std::span<const MembershipReport> reports);
@@ -55,6 +60,14 @@ class ReplicaMembershipSelector {
   bool record_service(MonotonicTime now, bool is_serving);
 
  private:
+  struct UnknownSuccessor {
+    MonotonicTime time;
+    Membership membership;
+    std::set<std::string> answered_members;  // Since `time`.
+  };
+
+  std::optional<MembershipDecision> find_unknown_successor(
+      MonotonicTime now, const LocalMember& own, std::span<const MembershipReport> reports);
   std::optional<MembershipDecision> find_sibling_takeover(
       MonotonicTime now, const LocalMember& own, bool is_in_use,
       std::span<const MembershipReport> reports);
@@ -66,6 +79,7 @@ class ReplicaMembershipSelector {
   bool has_discovered_ = false;
   MonotonicTime takeover_time_ = kNever;     // Since when find_sibling_takeover() has found one.
   MonotonicTime predecessor_time_ = kNever;  // Since when a log that its own replaces has served.
+  std::optional<UnknownSuccessor> unknown_successor_;
 };
 
 // Whether the entries that `log` has committed in `commit_view` rule out the seal of `membership`.

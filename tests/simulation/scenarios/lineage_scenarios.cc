@@ -189,6 +189,74 @@ TEST_P(LineageScenario, LostSuccessorThatReturnsStopsBesideTheServingRenewal) {
   for (const HostIndex host : {3, 4, 5}) expect_stopped_replica(host, "resumed from copies");
 }
 
+class TwoLossesScenario : public LineageScenario {
+ protected:
+  // The standby takes over, and the first region accepts a loss without knowing of that.
+  void accept_losses_in_both_regions() {
+    verifies_history_ = false;
+    start_with_learners(3);
+    const Membership original = cluster_->get_membership();
+    for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+    get_network().isolate_hosts(get_replica_mask(0, 1, 2) | get_proxy_mask(0));
+    ASSERT_TRUE(operator_->force_voters({3, 4, 5}));
+    world_.run_for(2s);
+    commit_credits(1, "account", 10);
+    cluster_->set_membership(original);
+    get_replica(0).start();
+    replace_disks({1, 2});
+    ASSERT_TRUE(cluster_->accept_loss());
+    cluster_->mark_log_unrelated(get_replica(0).get_status().lineage.id);
+    world_.run_for(2s);
+  }
+
+  uint32_t count_stopped_replicas(std::initializer_list<HostIndex> hosts) {
+    return std::ranges::count_if(hosts, [&](HostIndex host) {
+      return get_replica(host).get_status().state == ReplicaState::kDiverged;
+    });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, TwoLossesScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(TwoLossesScenario, LogThatReturnsStopsBesideTheServingOne) {
+  accept_losses_in_both_regions();
+  for (const HostIndex host : {3, 4, 5}) get_replica(host).crash();
+  get_network().remove_all_rules();
+  cluster_->start_all();
+  expect_undisturbed_voters(3);
+  for (const HostIndex host : {3, 4, 5}) expect_stopped_replica(host, "another accept-loss");
+}
+
+TEST_P(TwoLossesScenario, ExactlyOneOfTwoServingLogsStops) {
+  accept_losses_in_both_regions();
+  get_network().remove_all_rules();
+  world_.run_for(4s);
+  const auto count_in_regions = [&] {
+    return std::vector{count_stopped_replicas({0, 1, 2}), count_stopped_replicas({3, 4, 5})};
+  };
+  EXPECT_THAT(count_in_regions(), testing::UnorderedElementsAre(0, testing::Ge(2)));
+  world_.run_for(10s);
+  EXPECT_THAT(count_in_regions(), testing::UnorderedElementsAre(0, 3));
+}
+
+TEST_P(LineageScenario, KnownIssueViewCounterOverflowsIntoTheGeneration) {
+  verifies_history_ = false;
+  start_with_learners(0);
+  const View last_view = make_first_view(0, 1) - 1;
+  Bytes buffer;
+  get_replica(1).get_node()->handle_message(
+      get_replica(1).read_clock(), PeerId{0},
+      encode_message(ViewChangeLog{.view = last_view}, get_replica(1).get_status().lineage.id,
+                     buffer));
+  wait_for_leader_after(last_view - 1);
+  wait_for_convergence();
+  move_leadership_to(2);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(get_generation_of(2), get_replica(2).get_membership().get_generation()),
+      "get_generation_of");
+}
+
 TEST_P(LineageScenario, LearnerFollowsARenewalAndAChangeThatItHasMissed) {
   start_with_learners(1);
   take_snapshots();
@@ -504,7 +572,7 @@ TEST_P(LineageScenario, UnfinishedTakeoverDeposesNobody) {
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 5);
 }
 
-TEST_P(LineageScenario, KnownIssueReplicaThatAloneAcceptedATakeoverStops) {
+TEST_P(LineageScenario, ReplicaThatAloneAcceptedATakeoverReturnsToTheServingLog) {
   verifies_history_ = false;
   start_with_learners(3);
   const Membership current = cluster_->get_membership();
@@ -517,9 +585,12 @@ TEST_P(LineageScenario, KnownIssueReplicaThatAloneAcceptedATakeoverStops) {
   ASSERT_TRUE(get_replica(3).force_membership(forced, plan));
   world_.run_for(12s);
   expect_undisturbed_voters(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_replica(3).get_status().state, ReplicaState::kLearning),
-                          "kLearning");
-  expect_stopped_replica(3, "accept-loss");
+  EXPECT_EQ(get_replica(3).get_status().state, ReplicaState::kLearning);
+  get_replica(3).lose_power();
+  get_replica(3).start();
+  wait_until("replica 3 to have the last credit",
+             [&] { return get_replica(3).get_status().commit_position == Position{4}; });
+  EXPECT_EQ(get_replica(3).get_status().lineage.id, get_replica(0).get_status().lineage.id);
 }
 
 TEST_P(LineageScenario, ReplicaThatRefusesATakeoverChangesNothing) {

@@ -1,0 +1,156 @@
+"""Voters whose list of members is outdated, after a rollback or a takeover."""
+
+import shutil
+import time
+
+import pytest
+import redis
+
+from harness import wait_until
+from reboots import power_off_replicas
+from test_known_deployment_issues import KnownIssue
+from test_member_discovery import DISCOVERY_SECONDS, remove_members, start_nodes
+from test_membership import drop_tables, list_names, set_voters
+from test_old_disks import roll_back_in_place
+
+pytestmark = pytest.mark.release_only
+
+OLD_VOTERS, STANDBY, NEW_VOTERS = list_names(0, 1, 2), list_names(3, 4, 5), list_names(6, 7, 8)
+# A replica stops for an announced successor after 3 s, and gets an announcement every 2 s.
+ANNOUNCEMENT_SECONDS = 7
+
+
+def start_founders(start_cluster, voter_count, learner_count):
+    cluster = start_cluster("--replicas", voter_count, "--proxies", 1, "--set=network.polling=off",
+                            "--set=proxy.request_timeout_ms=500")
+    add_learners(cluster, learner_count)
+    return cluster
+
+
+def add_learners(cluster, count):
+    for _ in range(count):
+        cluster.run_with_directory("add-replica")
+
+
+def is_ready(cluster, name):
+    return cluster.get_node_status(name)["ready"]
+
+
+def take_snapshot(cluster, name):
+    cluster.stop_node(name)
+    return shutil.copytree(cluster.get_data_directory(name), cluster.directory / "snapshot")
+
+
+def roll_back_sole_voter(start_cluster, absent_names):
+    """Returns a cluster whose replica-0 starts from before its two learners became voters."""
+    cluster = start_founders(start_cluster, 1, 2)
+    cluster.wait_until_ready()
+    snapshot = take_snapshot(cluster, "replica-0")
+    cluster.start_node("replica-0")
+    cluster.wait_until_ready()
+    for name in absent_names:
+        cluster.kill_nodes(name)
+    set_voters(cluster, 0, 1, 2, options=["--allow-absent"])
+    cluster.kill_nodes("proxy-0", *{"replica-1", "replica-2"}.difference(absent_names))
+    power_off_replicas(cluster, "replica-0")
+    roll_back_in_place(snapshot, cluster.get_data_directory("replica-0"))
+    start_nodes(cluster, [*absent_names, "replica-0", "proxy-0"])
+    return cluster
+
+
+def test_rolled_back_sole_voter_waits_for_its_learners(start_cluster):
+    cluster = roll_back_sole_voter(start_cluster, [])
+    assert "may have become voters" in cluster.get_node_status("replica-0")["reason"]
+    cluster.get_node_status("proxy-0")
+    with pytest.raises(redis.ResponseError):
+        cluster.connect_client().execute_command("LEDGER.BALANCE", "a")
+    start_nodes(cluster, list_names(1, 2))
+    cluster.wait_until_ready()
+    assert cluster.get_node_status("replica-0")["generation"] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals a reboot beside one learner")
+def test_rolled_back_sole_voter_distrusts_a_learner_that_missed_the_change(start_cluster):
+    cluster = roll_back_sole_voter(start_cluster, ["replica-2"])
+    try:
+        wait_until(lambda: is_ready(cluster, "replica-0"), timeout=20)
+    except AssertionError:
+        return
+    raise KnownIssue("replica-0 serves its old log")
+
+
+def test_rebooted_sole_voter_needs_one_learner_or_the_operator(start_cluster):
+    cluster = start_founders(start_cluster, 1, 2)
+    cluster.wait_until_ready()
+    cluster.kill_nodes("replica-1", "replica-2")
+    for end_wait in (lambda: cluster.run_with_config("confirm-disk", "replica-0"),
+                     lambda: cluster.start_node("replica-1")):
+        power_off_replicas(cluster, "replica-0")
+        cluster.start_node("replica-0")
+        assert cluster.get_node_status("replica-0")["awaits_disk_confirmation"]
+        end_wait()
+        cluster.wait_until_ready("replica-0", "proxy-0")
+
+
+def test_format_refuses_while_a_proxy_reaches_the_grown_cluster(start_cluster):
+    cluster = start_founders(start_cluster, 1, 2)
+    set_voters(cluster, 0, 1, 2)
+    cluster.stop_node("replica-0")
+    shutil.rmtree(cluster.get_data_directory("replica-0"))
+    cluster.wait_until_ready("proxy-0")
+    text = cluster.config_path.read_text()
+    drop_tables(cluster, list_names(1, 2))
+    result = cluster.run_with_config("format", "--name", "replica-0", check=False)
+    cluster.config_path.write_text(text)
+    assert result.returncode == 1 and "has been founded, as proxy-0 shows" in result.stderr
+
+
+def replace_standby_after_takeover(start_cluster, removed_names):
+    """Returns the cluster, and its whole file. The stored file lacks the present voters."""
+    cluster = start_founders(start_cluster, 3, 3)
+    cluster.wait_until_ready()
+    cluster.kill_nodes(*OLD_VOTERS)
+    cluster.run_with_config("accept-loss", "--voters", ",".join(STANDBY), "--confirm-data-loss")
+    add_learners(cluster, len(NEW_VOTERS))
+    set_voters(cluster, 6, 7, 8, options=["--allow-absent"])
+    remove_members(cluster, STANDBY + removed_names, "--allow-absent")
+    cluster.stop_node("proxy-0")
+    text = cluster.config_path.read_text()
+    drop_tables(cluster, NEW_VOTERS)
+    start_nodes(cluster, OLD_VOTERS)
+    return cluster, text
+
+
+def test_old_voters_stop_for_a_successor_whose_voters_they_do_not_know(start_cluster):
+    cluster, text = replace_standby_after_takeover(start_cluster, [])
+    try:
+        wait_until(lambda: all("accept-loss has replaced" in cluster.get_node_status(name)["reason"]
+                               for name in OLD_VOTERS))
+    finally:
+        cluster.config_path.write_text(text)
+    cluster.kill_nodes(*OLD_VOTERS)
+    start_nodes(cluster, OLD_VOTERS)
+    wait_until(lambda: all(cluster.get_node_status(name)["role"] == "learner"
+                           and is_ready(cluster, name) for name in OLD_VOTERS))
+
+
+def test_serving_old_voters_find_their_successor_in_their_present_file(start_cluster):
+    cluster, text = replace_standby_after_takeover(start_cluster, OLD_VOTERS)
+    try:
+        cluster.wait_until_ready(*OLD_VOTERS)
+        time.sleep(DISCOVERY_SECONDS)
+    finally:
+        cluster.config_path.write_text(text)
+    wait_until(lambda: all("belongs to no member" in cluster.read_log(name) for name in OLD_VOTERS))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals an outage of the standby")
+def test_removed_old_voters_stop_without_any_address_of_their_successor(start_cluster):
+    cluster, text = replace_standby_after_takeover(start_cluster, OLD_VOTERS)
+    try:
+        time.sleep(ANNOUNCEMENT_SECONDS)
+        if any(cluster.get_status()[name].get("role") in ("leader", "follower")
+               for name in OLD_VOTERS):
+            raise KnownIssue("the old voters serve")
+    finally:
+        cluster.config_path.write_text(text)
