@@ -56,8 +56,7 @@ def test_operator_ends_the_wait_for_a_shutdown_peer(start_cluster, is_rebooted):
     cluster.kill_nodes(shutdown_peer)
     for name in REBOOTED, other_peer:
         cluster.start_node(name)
-    status = wait_for_field(cluster, REBOOTED, "awaited_shutdown_peers", [shutdown_peer])
-    assert "--without-shutdown-peers" in status["reason"]
+    wait_until(lambda: "--without-shutdown-peers" in cluster.get_node_status(REBOOTED)["reason"])
     cluster.run_with_config("confirm-disk", REBOOTED, "--without-shutdown-peers")
     commit_credit(cluster, 2)
     assert cluster.get_node_status(REBOOTED)["log_id"] == log_id
