@@ -1,11 +1,10 @@
-# Repeated payload fetches keep a slow link congested
+# Repeated fetches and heartbeats kept a slow link congested
 
-- **Found by:** An independent tester (a model).
-- **Symptom:** With 5 Mbit/s into the other zones, nothing committed for the 60 s after one burst of 2 MiB. The leader
-  sent about 1 GB meanwhile.
-- **Cause:** By reading: `PayloadFetcher::send_due_requests` repeats a request within about 100 ms, whatever the round
-  trip, and every repetition is answered in full. The full queue then drops [the same
-  end](batch_larger_than_link_buffer_stops_cluster.md) of each answer.
-- **Open:** No fix has been tried.
-- **Test:** The expected failure `KnownIssuePayloadFetchesKeepASlowLinkCongested`. Its links have 3 Mbit/s, because one
-  of eight seeds recovered at 5 Mbit/s.
+- **Found by:** An independent tester (a model). A sweep over link rates and queue sizes in the simulator found the heartbeats.
+- **Symptom:** After a burst of 2 MiB over links of 5 Mbit/s, nothing committed for over a minute.
+- **Cause:** Four senders ignored the queue. A follower repeated its fetch every 40 to 100 ms, and asked for 1 MiB whatever arrived.
+  Each proxy resent its oldest batch to all replicas at 2 Mbit/s. In a view change, heartbeats every 4 ms alone filled such a link.
+- **Fix:** See [resend pacing](../resend-pacing.md).
+- **Cost:** The third repeat of a fetch waits for a heartbeat's echo, which takes up to 20 ms under load.
+- **Tests:** `LimitedLinkScenario.PayloadFetchesLetTheQueueOfASlowLinkDrain`, `HeartbeatsLetTheQueueOfASlowLinkDrain`.
+- **Wrong guess:** That rotating fragments and waiting for echoes would suffice. Three configurations of the sweep still stalled for 30 s.

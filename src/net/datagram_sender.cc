@@ -60,12 +60,11 @@ void DatagramSender::apply_route_mtu() {
 
 void DatagramSender::queue_message(std::span<const PeerRoute> routes, ByteView message) {
   bool is_full = false;
-  // Each copy is packed from the same state, so that equal outboxes stay equal.
-  const FramePacker initial_packer = packer_;
+  // All copies are one attempt, so that equal outboxes stay equal.
+  const FramePacker::Attempt attempt = packer_.begin_attempt(message);
   for (const PeerRoute& route : routes) {
     Bytes& frames = find_outbox_frames(route);
-    packer_ = initial_packer;
-    packer_.append_message(message, frames);
+    packer_.append_attempt(attempt, frames);
     is_full |= frames.size() > kMaxOutboxBytes;
   }
   if (is_full) flush_messages();

@@ -16,8 +16,11 @@ constexpr size_t kMessageHeaderBytes = 1 + 2;
 // Type, hash, message size, fragment size and fragment index.
 constexpr size_t kFragmentHeaderBytes = 1 + 16 + 4 + 2 + 2;
 constexpr size_t kMinFragmentBytes = 64;
-// A message with more fragments than this may overflow a receive buffer.
-constexpr size_t kLargeFragmentCount = 64;
+// 2^32 divided by the golden ratio. Its multiples are evenly spread, however many there are.
+constexpr uint32_t kStartFractionStep = 0x9e3779b9;
+// A first attempt starts at the first fragment, so that the next message can share its last
+// datagram. But one in this many starts at random, since it may be a resend that the table forgot.
+constexpr uint64_t kMessagesPerRandomStart = 16;
 // The list node, the map node and the allocator's overhead of a partial message.
 constexpr size_t kPartialOverheadBytes = 256;
 
@@ -27,22 +30,37 @@ size_t count_fragments(size_t message_size, size_t fragment_size) {
 
 }  // namespace
 
-void FramePacker::append_message(ByteView message, Bytes& output) {
+bool FramePacker::needs_fragments(ByteView message) const {
+  return kMessageHeaderBytes + message.size() > capacity_;
+}
+
+FramePacker::Attempt FramePacker::begin_attempt(ByteView message) {
   CIDREL_ASSERT(message.size() <= kMaxMessageBytes, "message of {} bytes", message.size());
+  if (!needs_fragments(message)) return {.message = message};
+  const Hash128 hash = compute_hash128(message, hash_seed_);
+  RecentMessage& recent = recent_messages_[hash.low % recent_messages_.size()];
+  if (const auto tag = static_cast<uint32_t>(hash.high); recent.tag == tag) {
+    recent.start_fraction += kStartFractionStep;
+  } else {
+    const uint64_t random = compute_checksum({}, ++new_message_count_);
+    recent = {tag, random % kMessagesPerRandomStart == 0 ? static_cast<uint32_t>(random >> 32) : 0};
+  }
+  return {message, hash, recent.start_fraction};
+}
+
+void FramePacker::append_attempt(const Attempt& attempt, Bytes& output) const {
+  const auto& [message, hash, start_fraction] = attempt;
   ByteWriter writer(output);
-  if (kMessageHeaderBytes + message.size() <= capacity_) {
+  if (!needs_fragments(message)) {
     pad_unless_fitting(kMessageHeaderBytes + message.size(), output);
     writer.write(FrameType::kMessage, static_cast<uint16_t>(message.size()));
     writer.write_raw(message);
     return;
   }
 
-  const Hash128 hash = compute_hash128(message, hash_seed_);
   const size_t fragment_size = capacity_ - kFragmentHeaderBytes;
   const size_t fragment_count = count_fragments(message.size(), fragment_size);
-  // A full buffer drops the end of every attempt, so attempts start at different fragments.
-  const size_t first_index =
-      fragment_count > kLargeFragmentCount ? compute_checksum({}, ++large_message_count_) >> 32 : 0;
+  const size_t first_index = start_fraction * fragment_count >> 32;
   for (size_t step = 0; step < fragment_count; ++step) {
     const size_t index = (first_index + step) % fragment_count;
     const ByteView fragment = message.substr(index * fragment_size, fragment_size);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -22,21 +23,41 @@ namespace cidrel {
 // padded to the full capacity, as segmentation offload requires.
 class FramePacker {
  public:
+  // One attempt to send `message`, to any number of destinations.
+  struct Attempt {
+    ByteView message;
+    Hash128 hash;  // Only of a message that needs fragments.
+    // Where in the message the attempt starts, in units of 2^-32 of its size.
+    uint32_t start_fraction = 0;
+  };
+
   // `hash_seed` must be secret, since clients choose much of a message's content.
   FramePacker(size_t capacity, uint64_t hash_seed) : capacity_(capacity), hash_seed_(hash_seed) {}
 
   size_t get_capacity() const { return capacity_; }
   // Invalidates the plaintexts that were packed before.
   void set_capacity(size_t capacity) { capacity_ = capacity; }
+  // A full queue drops the end of each attempt, so each resend starts at another fragment.
+  Attempt begin_attempt(ByteView message);
   // `output` holds the plaintexts so far, concatenated.
-  void append_message(ByteView message, Bytes& output);
+  void append_attempt(const Attempt& attempt, Bytes& output) const;
+  void append_message(ByteView message, Bytes& output) {
+    append_attempt(begin_attempt(message), output);
+  }
 
  private:
+  struct RecentMessage {
+    uint32_t tag = 0;
+    uint32_t start_fraction = 0;  // Of its last attempt.
+  };
+
+  bool needs_fragments(ByteView message) const;
   void pad_unless_fitting(size_t frame_size, Bytes& output) const;
 
   size_t capacity_;
   uint64_t hash_seed_;
-  size_t large_message_count_ = 0;
+  uint64_t new_message_count_ = 0;
+  std::array<RecentMessage, 1024> recent_messages_{};  // Indexed by hash.
 };
 
 // Returns the first frame's message, or nothing unless that frame holds a whole one.

@@ -284,6 +284,9 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
 void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   if (destinations == 0) return;
   const MonotonicTime now = context_.now.monotonic;
+  destinations &= ~context_.peers.select([&](const Peer& peer) {
+    return now < peer.last_send_time + peer.get_heartbeat_spacing(now);
+  });
   if (now > last_send_time_ + kPeerTimeout) silent_interval_ = {last_send_time_, now};
   last_send_time_ = std::max(last_send_time_, now);
   const Metadata& metadata = context_.metadata.get();
@@ -330,6 +333,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   for_each_replica(destinations, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
+    inputs_.peers[replica].last_send_time = now;
     heartbeat.digest = divergence_detector_.choose_heartbeat_digest(heartbeat.sequence);
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
     heartbeat.comparison_point = lineage_tracker_.find_comparison_point(replica);

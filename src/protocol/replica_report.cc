@@ -118,6 +118,10 @@ ReplicaStatus Replica::get_status() const {
         "another replica may have a different position or state hash at index {}; no command is "
         "answered until {} replicas agree, so start all of them",
         *index, context_.quorums.get_majority());
+  } else if (leader_ && leader_->get_commit_wait() > kCommitStallTimeout) {
+    status.reason = fmt::format(
+        "no majority has stored log entry {} within {} s; check the followers and their links",
+        context_.log.get_commit_point() + 1, leader_->get_commit_wait() / 1s);
   } else if (is_backlogged_leader()) {
     status.reason = fmt::format("{} commands behind; the leader has executed {} of {} log entries",
                                 status.lag_commands, status.executed_index, status.sync_point);

@@ -27,6 +27,7 @@ void ReplicaMonitor::record_reply(ClockReading now, const Reply& reply, bool is_
   info.state = reply.state;
   info.has_space = reply.has_space;
   info.can_relay = reply.can_relay;
+  info.has_leader_link = reply.leader_delivery_ms != UINT16_MAX;
   info.has_many_proxies = reply.has_many_proxies;
   info.oldest_position = reply.oldest_position;
   info.last_receive_time = now.monotonic;
@@ -143,6 +144,14 @@ ReplicaMask ReplicaMonitor::get_normal_replicas(MonotonicTime now) const {
     if (is_alive(now, replica) && replicas_[replica].state == ReplicaState::kNormal) {
       replicas |= get_mask(replica);
     }
+  });
+  return replicas;
+}
+
+ReplicaMask ReplicaMonitor::get_replicas_with_leader_link() const {
+  ReplicaMask replicas = 0;
+  for_each_replica(quorums_.get_all_replicas(), [&](ReplicaIndex replica) {
+    if (replicas_[replica].has_leader_link) replicas |= get_mask(replica);
   });
   return replicas;
 }

@@ -44,6 +44,8 @@ class ReplicaMonitor {
   bool is_distant(MonotonicTime now, ReplicaIndex replica) const;
   // The normal replicas that have answered recently, directly or not.
   ReplicaMask get_normal_replicas(MonotonicTime now) const;
+  // By their last replies: the leader, and the replicas that exchange heartbeats with it.
+  ReplicaMask get_replicas_with_leader_link() const;
   // The replicas that have asked not to be sent batches.
   ReplicaMask get_far_behind_replicas() const { return far_behind_replicas_; }
   // The one-way delay to the nearest fast quorum that includes `leader`. A replica outside that
@@ -81,6 +83,7 @@ class ReplicaMonitor {
     ReplicaState state = ReplicaState::kRestarting;
     bool has_space = true;
     bool can_relay = false;
+    bool has_leader_link = false;
     bool has_many_proxies = false;
     Position oldest_position;
     std::optional<MonotonicTime> last_receive_time;

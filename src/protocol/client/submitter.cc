@@ -23,6 +23,9 @@ constexpr int kMaxResendsPerRound = 4;
 constexpr Duration kResendRoundInterval = 250us;
 // 25 MB/s. Four large batches a round would overflow the socket buffer of a replica that is slow.
 constexpr Duration kResendPausePerByte = 40ns;
+// 100 MB/s, for the results that a resend makes the leader send again.
+constexpr Duration kResendPausePerResultByte = 10ns;
+constexpr int64_t kMinLargeResultBytes = 8 << 10;
 // Followers fetch what they lack from the leader, so only lost votes call for another copy.
 constexpr Duration kVoteTimeout = 40ms;
 // 250 KB/s. If commits wait for a follower that catches up, more would take its bandwidth.
@@ -61,7 +64,7 @@ SubmitLoad Submitter::get_load() const {
           last_submit_time_, monitor_.get_min_round_trip(get_leader())};
 }
 
-uint64_t Submitter::submit(ClockReading now, ByteView payload) {
+uint64_t Submitter::submit(ClockReading now, ByteView payload, size_t expected_result_bytes) {
   CIDREL_ASSERT(payload.size() <= kMaxPayloadBytes, "payload size {}", payload.size());
   now_ = now;
   last_submit_time_ = now.monotonic;
@@ -69,7 +72,10 @@ uint64_t Submitter::submit(ClockReading now, ByteView payload) {
   batch.payload = payload;
   batch.submit_time = now.monotonic;
   batch.follows_slow_commit = was_last_commit_slow_;
-  pending_bytes_ += payload.size();
+  batch.window_bytes = std::max(payload.size(), expected_result_bytes);
+  // A batch whose results its group omits must execute again, and its reads may not be repeatable.
+  batch.has_large_results = expected_result_bytes >= kMaxResultBytes / kMaxGroupMembers;
+  pending_bytes_ += batch.window_bytes;
   stamp_and_send(last_sequence_, batch);
   return last_sequence_;
 }
@@ -91,8 +97,8 @@ Submitter::PendingBatch& Submitter::add_batch(uint64_t sequence) {
 
 Submitter::PendingMap::iterator Submitter::erase_batch(PendingMap::iterator batch) {
   const PendingBatch& content = batch->second;
-  pending_bytes_ -= content.payload.size();
-  if (content.awaits_resend) lost_bytes_ -= content.payload.size();
+  pending_bytes_ -= content.window_bytes;
+  if (content.awaits_resend) lost_bytes_ -= content.window_bytes;
   if (std::exchange(awaits_window_, false)) next_resend_time_ = now_.monotonic;
   if (spare_nodes_.size() == kMaxSpareNodeCount ||
       content.payload.capacity() + content.tracker.get_results().capacity() > kMaxSpareNodeBytes) {
@@ -109,8 +115,8 @@ void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
   batch.zone_relay.reset();
   batch.skipped_replicas = 0;
   release_delay_ = 0ns;
-  const bool may_join_group = !relay_ && !is_batch_group(batch.payload) && !batch.has_large_results;
-  if (policy_.uses_zone_relays && zone_relay_ && may_join_group &&
+  const bool may_join_group = !relay_ && !is_batch_group(batch.payload);
+  if (policy_.uses_zone_relays && zone_relay_ && may_join_group && !batch.has_large_results &&
       batch.payload.size() <= kMaxForwardedBytes) {
     batch.zone_relay = zone_relay_;
   } else if (policy_.uses_deadlines && !relay_ && monitor_.get_clock().is_synchronized()) {
@@ -156,7 +162,7 @@ size_t Submitter::get_max_forwarded_bytes() const {
 
 void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations) {
   batch.send_time = now_.monotonic;
-  if (std::exchange(batch.awaits_resend, false)) lost_bytes_ -= batch.payload.size();
+  if (std::exchange(batch.awaits_resend, false)) lost_bytes_ -= batch.window_bytes;
   if (!batch.zone_relay)
     destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
   if (relay_) destinations |= get_mask(*relay_);
@@ -274,6 +280,7 @@ void Submitter::enter_view(View view) {
   has_requested_evidence_ = false;
   sync_points_ = {};
   commit_point_ = {};
+  commit_wait_start_time_.reset();
   relay_.reset();
   // The followers may not have started the view yet.
   zone_relay_ = responder_ = get_leader();
@@ -289,8 +296,11 @@ void Submitter::record_evidence(const Reply& reply, bool was_view_verified) {
   if (has_advanced) sync_points_[reply.replica] = reply.durable_sync_point;
   if (reply.commit_point > commit_point_) {
     commit_point_ = reply.commit_point;
+    commit_wait_start_time_.reset();
     has_advanced = true;
   }
+  if (!commit_wait_start_time_ && sync_points_[get_leader()] > commit_point_)
+    commit_wait_start_time_ = now_.monotonic;
   rollback_detector_.record_commit(view_, commit_point_);
   if (reply.commit_hash)
     rollback_detector_.record_entry(view_, reply.commit_point, reply.commit_hash);
@@ -342,6 +352,7 @@ Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterato
     next_resend_time_ = std::min(next_resend_time_, next_probe_time);
   }
   commit_latency_.add_sample(std::min<Duration>(latency, options_.get_max_release_delay()));
+  last_commit_time_ = now_.monotonic;
   was_last_commit_slow_ = batch->second.deadline && path == CommitPath::kSlow;
   last_commit_ = {tracker.get_index(), tracker.get_log_hash()};
   listener_.handle_commit(batch->first, tracker.get_results(), *path);
@@ -413,9 +424,25 @@ void Submitter::report_losses() {
       continue;
     }
     batch.awaits_resend = true;
-    lost_bytes_ += batch.payload.size();
+    lost_bytes_ += batch.window_bytes;
     listener_.handle_loss(sequence, batch.send_time);
   }
+}
+
+void Submitter::schedule_next_resend(PendingBatch& batch) {
+  const MonotonicTime now = now_.monotonic;
+  ++resend_count_;
+  const auto result_bytes = static_cast<int64_t>(batch.window_bytes - batch.payload.size());
+  resend_pause_end_ = std::max(resend_pause_end_, now) +
+                      std::ssize(batch.payload) * kResendPausePerByte +
+                      result_bytes * kResendPausePerResultByte;
+  if (result_bytes < kMinLargeResultBytes)
+    return batch.timer.record_attempt(now, get_resend_timeout() - release_delay_);
+  // A short queue passes only a part of each copy of the results. The next resend needs evidence
+  // that this copy has left all queues, so a backoff would only leave the link idle.
+  const Duration timeout = compute_first_timeout(monitor_.get_min_round_trip(get_leader()));
+  batch.timer.record_attempt(now, timeout, /*max_doubling_count=*/0);
+  overdue_probe_timer_.reset();
 }
 
 // A timeout alone never resends a payload: it cannot tell a loss from a slow replica, and copies
@@ -437,11 +464,13 @@ void Submitter::resend_overdue_batches() {
     }
     const bool has_result = batch.tracker.has_result();
     // Commits that are merely slow must not make every batch travel again, which would keep them
-    // slow. Followers fetch a missing payload from the leader.
+    // slow. Followers fetch a missing payload from the leader. The timeout grows with the batch's
+    // age, since the leader's answer says nothing about the queues in front of the followers.
     const bool lacks_votes =
         sequence == pending_.begin()->first &&
-        now - batch.send_time >
-            release_delay_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
+        now - batch.send_time > release_delay_ + kVoteTimeout +
+                                    (batch.send_time - batch.stamp_time) +
+                                    std::ssize(batch.payload) * kVoteTimeoutPerByte;
     const bool is_lost = is_batch_lost(sequence, batch);
     const bool needs_new_route =
         batch.zone_relay &&
@@ -452,7 +481,9 @@ void Submitter::resend_overdue_batches() {
                              pending_bytes_ - lost_bytes_ < listener_.get_window_bytes();
     awaits_window_ |= is_lost && !fits_window;
     if (needs_new_route || (is_lost && fits_window && (!has_result || lacks_votes))) {
-      const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
+      // Large copies for the followers could displace the leader's from the proxy's link each time.
+      const bool needs_only_leader = !has_result && (batch.timer.get_attempt_count() == 0 ||
+                                                     batch.payload.size() > kMaxForwardedBytes);
       if (batch.responder.value_or(get_leader()) != get_leader()) {
         CIDREL_PROBE("protocol.responder_bypassed");
         monitor_.record_missing_answer(now, *batch.responder, now - get_resend_timeout());
@@ -461,16 +492,13 @@ void Submitter::resend_overdue_batches() {
       }
       if (needs_new_route) {
         stamp_and_send(sequence, batch);
-      } else if (is_first_loss || batch.responder || batch.zone_relay) {
+      } else if (needs_only_leader || batch.responder || batch.zone_relay) {
         send_batch(sequence, batch, get_mask(batch.zone_relay.value_or(get_leader())));
       } else {
         send_batch(sequence, batch, quorums_.get_all_replicas());
       }
       ++resend_count;
-      ++resend_count_;
-      resend_pause_end_ =
-          std::max(resend_pause_end_, now) + std::ssize(batch.payload) * kResendPausePerByte;
-      batch.timer.record_attempt(now, get_resend_timeout() - release_delay_);
+      schedule_next_resend(batch);
       next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
     } else if (!has_result && now < batch.probe_time) {
       awaits_answer_ = true;
@@ -575,10 +603,20 @@ void Submitter::update_relay() {
   }
 }
 
+bool Submitter::are_commits_stalled() const {
+  return commit_wait_start_time_ &&
+         std::max(commit_wait_start_time_, last_commit_time_) <
+             now_.monotonic - std::max(kCommitStallTimeout, options_.leader_timeout);
+}
+
 bool Submitter::has_quorum() const {
-  return has_leader() &&
-         (policy_.has_majority ||
-          count_replicas(monitor_.get_normal_replicas(now_.monotonic)) >= quorums_.get_majority());
+  if (!has_leader() || are_commits_stalled()) return false;
+  if (policy_.has_majority) return true;
+  ReplicaMask voters = monitor_.get_normal_replicas(now_.monotonic);
+  // Fast commits need no link between the replicas, until the followers suspect the leader.
+  if (last_commit_time_ < now_.monotonic - std::max(kLeaderTimeout, options_.leader_timeout))
+    voters &= monitor_.get_replicas_with_leader_link();
+  return count_replicas(voters) >= quorums_.get_majority();
 }
 
 std::string Submitter::describe_unavailability() const {
@@ -590,8 +628,12 @@ std::string Submitter::describe_unavailability() const {
         "is restarted",
         format_log_id(get_log_id()));
   }
-  return fmt::format("{}; {}", has_leader() ? "a leader answers" : "no leader answers",
-                     monitor_.describe_replicas(now_.monotonic));
+  const char* const leader_state =
+      !has_leader()           ? "no leader answers"
+      : !policy_.has_majority ? "a leader answers, but no majority follows it"
+      : are_commits_stalled() ? "a leader answers, but its log does not commit"
+                              : "a leader answers";
+  return fmt::format("{}; {}", leader_state, monitor_.describe_replicas(now_.monotonic));
 }
 
 std::vector<ReplicaIndex> Submitter::list_read_sources() const {

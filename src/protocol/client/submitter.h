@@ -30,7 +30,8 @@ class CommitListener {
 struct SubmitLoad {
   // A leader has answered recently. Otherwise the known position is too old for a new batch.
   bool has_leader = false;
-  // Of the batches that have neither committed nor been abandoned.
+  // Of the batches that have neither committed nor been abandoned. Each counts with its payload or
+  // its expected results, whichever is larger.
   uint64_t pending_bytes = 0;
   uint64_t pending_count = 0;
   Duration queueing_delay{};  // On the path to the leader.
@@ -53,8 +54,9 @@ class Submitter {
             MessageSender& sender, CommitListener& listener, ClockReading now);
 
   SubmitLoad get_load() const;
-  // `payload` has at most kMaxPayloadBytes. Returns the batch's sequence number.
-  uint64_t submit(ClockReading now, ByteView payload);
+  // `payload` has at most kMaxPayloadBytes, and `expected_result_bytes` bounds the replies to its
+  // reads. Returns the batch's sequence number.
+  uint64_t submit(ClockReading now, ByteView payload, size_t expected_result_bytes = 0);
   // Stops resending the batch and waiting for it. It may still commit.
   void abandon(uint64_t sequence);
   // From now on, indexes refer to the `replica_count` voters of another generation, and only its
@@ -85,7 +87,7 @@ class Submitter {
   void set_position_watched(bool is_watched) { is_position_watched_ = is_watched; }
   // False when replicas are full, and no majority has space.
   bool has_space() const { return has_space_; }
-  // A leader has answered recently, and a majority has answered either this proxy or that leader.
+  // A leader has answered recently, and either has links to a majority, or commits without them.
   bool has_quorum() const;
   std::string describe_unavailability() const;
   // The normal replicas, the nearest followers first. Empty while their log is refused.
@@ -106,13 +108,14 @@ class Submitter {
  private:
   struct PendingBatch {
     Bytes payload;
+    size_t window_bytes = 0;  // Its part of SubmitLoad::pending_bytes.
     // Every copy within a view is the same message, so that its fragments add up at the receiver.
     MonotonicTime stamp_time;
     std::optional<ClusterTime> deadline;
     uint8_t skipped_replicas = 0;
     std::optional<uint8_t> responder;
     std::optional<uint8_t> zone_relay;
-    bool has_large_results = false;  // They do not fit those of a relay's group.
+    bool has_large_results = false;  // They may not fit those of a relay's group.
     bool follows_slow_commit = false;
     bool awaits_resend = false;  // Its newest copy is lost.
     MonotonicTime submit_time;
@@ -132,6 +135,7 @@ class Submitter {
 
   ReplicaIndex get_leader() const { return quorums_.get_leader(view_); }
   bool has_leader() const;
+  bool are_commits_stalled() const;
   // Chooses the batch's path for this view, and sends it.
   void stamp_and_send(uint64_t sequence, PendingBatch& batch);
   size_t get_max_forwarded_bytes() const;
@@ -151,6 +155,7 @@ class Submitter {
   void choose_routes();
   bool is_batch_lost(uint64_t sequence, const PendingBatch& batch) const;
   void report_losses();
+  void schedule_next_resend(PendingBatch& batch);
   void resend_overdue_batches();
   void send_probes(bool is_idle);
   void send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks = false);
@@ -174,6 +179,9 @@ class Submitter {
   LogIndex commit_point_;
   SubmitPolicy policy_;
   std::optional<MonotonicTime> leader_receive_time_;
+  std::optional<MonotonicTime> last_commit_time_;  // Of this proxy's batches.
+  // Since when the leader has reported uncommitted entries, and no higher commit point.
+  std::optional<MonotonicTime> commit_wait_start_time_;
   Position known_position_;
   bool is_position_watched_ = false;
   bool has_space_ = true;

@@ -35,7 +35,8 @@ Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& 
       active_quorum_(context),
       sync_sender_(context, active_quorum_, acknowledgements_),
       grouper_(context, proxies),
-      best_quorum_time_(context.now.monotonic) {
+      best_quorum_time_(context.now.monotonic),
+      commit_wait_start_time_(context.now.monotonic) {
   context_.clock.update_reference(context_.now);
   proxies_.set_leader_start({context_.boot_nonce, view_start_index_});
   tick();
@@ -265,7 +266,11 @@ void Leader::check_follower_lag() {
     if (acknowledgements_[replica] >= checked_commit_point_) current_replicas |= get_mask(replica);
   });
   lacks_fast_quorum_ = !is_fast_quorum(current_replicas);
-  checked_commit_point_ = context_.log.get_commit_point();
+  const LogIndex commit_point = context_.log.get_commit_point();
+  if (std::exchange(checked_commit_point_, commit_point) != commit_point ||
+      commit_point == context_.log.get_sync_point()) {
+    commit_wait_start_time_ = context_.now.monotonic;
+  }
   next_lag_check_time_ = context_.now.monotonic + kLagCheckInterval;
 }
 
@@ -289,6 +294,8 @@ void Leader::tick() {
   });
   SubmitPolicy policy = get_policy();
   policy.has_majority = count_replicas(voters) + 1 >= context_.quorums.get_majority();
+  // A zone relay needs the links between the replicas, which a proxy's own fast commits do not.
+  policy.uses_zone_relays &= policy.has_majority;
   proxies_.set_policy(policy);
 
   std::vector<Duration> delays{0ns};

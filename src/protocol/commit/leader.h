@@ -33,6 +33,8 @@ class Leader {
   const SubmitPolicy& get_policy() const { return controller_.get_policy(); }
   // Whether this replica should start another view, to change the designated quorum.
   bool needs_new_view() const;
+  // How long entries have been uncommitted without an advance of the commit point.
+  Duration get_commit_wait() const { return context_.now.monotonic - commit_wait_start_time_; }
 
  private:
   bool is_sealed() const;
@@ -71,6 +73,7 @@ class Leader {
   LogIndex reported_sync_point_;        // To the responders.
   MonotonicTime prompt_sync_end_time_;  // Until then, every follower gets every sync at once.
   MonotonicTime best_quorum_time_;      // When the designated quorum was last good enough.
+  MonotonicTime commit_wait_start_time_;
   bool lacks_fast_quorum_ = false;
   LogIndex checked_commit_point_;
   MonotonicTime next_lag_check_time_;

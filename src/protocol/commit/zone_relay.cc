@@ -37,8 +37,9 @@ ZoneRelay::ZoneRelay(ReplicaContext& context, ProxyTable& proxies, MessageSender
                  *this, context.now) {}
 
 bool ZoneRelay::is_usable() const {
-  return submitter_.reaches_leader_directly() ||
-         context_.now.monotonic < start_time_ + context_.options.leader_timeout;
+  return (submitter_.reaches_leader_directly() && submitter_.has_quorum()) ||
+         context_.now.monotonic <
+             start_time_ + std::min(context_.options.leader_timeout, kPeerTimeout);
 }
 
 bool ZoneRelay::is_busy() const {

@@ -46,4 +46,19 @@ inline FetchWindow choose_fetch_window(const ReplicaContext& context, ReplicaInd
   return pace;
 }
 
+// Whether to repeat a request to `holder` that has timed out. Its answer may still be in the queue
+// of a slow link, which copies would keep full. The echo of a later heartbeat shows that it is not.
+// `repeat_count` counts the earlier repeats of this request.
+inline bool may_repeat_request(const Peer& holder, MonotonicTime now, MonotonicTime request_time,
+                               uint32_t repeat_count) {
+  // On a shorter path, the wait for heartbeats would dominate the repair of a random loss.
+  constexpr Duration kMaxShortRoundTrip = 20ms;
+  constexpr uint32_t kMaxRepeatsWithoutEcho = 2;
+  constexpr Duration kMinEchoTimeout = 1s;
+  const Duration round_trip = holder.round_trip.get_high_quantile();
+  return holder.has_answered_since(request_time) ||
+         (repeat_count < kMaxRepeatsWithoutEcho && round_trip < kMaxShortRoundTrip) ||
+         now - request_time > kMinEchoTimeout + 2 * round_trip;
+}
+
 }  // namespace cidrel

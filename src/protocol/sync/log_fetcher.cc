@@ -136,9 +136,15 @@ void LogFetcher::poll() {
   const uint64_t burst_count = choose_fetch_window(context_, source_).burst_count;
   if (keys_.size() + burst_count * kMaxKeysPerRequest <= burst_count * kQueuedKeysPerBurst &&
       context_.is_due(timer_.get_due_time())) {
-    request_missing_keys(burst_count);
-    timer_.record_attempt(context_.now.monotonic, peer.get_retry_timeout());
-    context_.wake_at(timer_.get_due_time());
+    const uint32_t attempt_count = timer_.get_attempt_count();
+    // The arrival of an echo causes a poll.
+    if (attempt_count == 0 ||
+        may_repeat_request(peer, context_.now.monotonic, request_time_, attempt_count - 1)) {
+      request_missing_keys(burst_count);
+      request_time_ = context_.now.monotonic;
+      timer_.record_attempt(request_time_, peer.get_retry_timeout());
+      context_.wake_at(timer_.get_due_time());
+    }
   }
 }
 

@@ -70,6 +70,7 @@ class LogFetcher {
   // The last key of the outstanding requests. Its arrival shows that they have been answered.
   std::optional<LogIndex> awaited_index_;
   RetryTimer timer_;
+  MonotonicTime request_time_;  // Of the newest attempt.
   // The target at an earlier time, which has not been reached yet.
   std::optional<std::pair<LogIndex, MonotonicTime>> lag_sample_;
   bool was_last_sample_slow_ = false;

@@ -19,9 +19,13 @@ constexpr size_t kInitialWindow = 2 * kMaxKeysPerDatagram;
 constexpr Duration kTransferTimePerByte = 10ns;
 // A measured latency includes any pause of either process, which says nothing about the next one.
 constexpr Duration kMaxReorderingDelay = 200ms;
+constexpr Duration kEchoCheckInterval = 4ms;
+// A smaller answer arrives whole or not at all, so a full queue wastes none of the link's time.
+constexpr size_t kMaxUnfragmentedBytes = 1200;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 constexpr size_t kMaxProbedKeys = 4;
 constexpr uint32_t kMaxAttemptsAtOtherHolder = 4;
+constexpr Duration kMaxOtherHolderSilence = kIdleHeartbeatInterval * 3 / 2;
 
 }  // namespace
 
@@ -72,9 +76,24 @@ size_t PayloadFetcher::get_keys_per_burst() const {
                             kMaxKeysPerBurst);
 }
 
-size_t PayloadFetcher::get_window() const {
+size_t PayloadFetcher::get_max_window() const {
   return std::min(fetch_window_.burst_count * get_keys_per_burst(),
                   kInitialWindow + fetched_count_);
+}
+
+Duration PayloadFetcher::get_timeout(ReplicaIndex holder) const {
+  const size_t key_count =
+      std::min({missing_slot_numbers_.size(), get_window(), get_keys_per_burst()});
+  return context_.peers[holder].get_retry_timeout() +
+         static_cast<int64_t>(key_count * mean_payload_bytes_) * kTransferTimePerByte;
+}
+
+bool PayloadFetcher::is_answer_lost(const Slot& slot) const {
+  return slot.request_number > 0 &&
+         context_.peers[slot.holder].has_answered_since(slot.request_time) &&
+         context_.now.monotonic >=
+             std::max(slot.request_time, progress_[slot.holder].arrival_time) +
+                 get_timeout(slot.holder);
 }
 
 void PayloadFetcher::pop_slot() {
@@ -85,6 +104,7 @@ void PayloadFetcher::pop_slot() {
 
 void PayloadFetcher::record_arrival(const Slot& slot) {
   if (slot.request_number == 0) return;
+  ++congestion_window_;
   HolderProgress& progress = progress_[slot.holder];
   progress.request_number = std::max(progress.request_number, slot.request_number);
   progress.arrival_time = context_.now.monotonic;
@@ -125,8 +145,6 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
   const MonotonicTime now = context_.now.monotonic;
   const size_t count = std::min(missing_slot_numbers_.size(), get_window());
   size_t remaining_count = std::min(count, get_keys_per_burst());
-  const Duration transfer_time =
-      static_cast<int64_t>(remaining_count * mean_payload_bytes_) * kTransferTimePerByte;
   const size_t keys_per_request =
       std::clamp<size_t>(kExpectedBytesPerAnswer / mean_payload_bytes_, 1, kMaxKeysPerDatagram);
 
@@ -172,16 +190,21 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
     // The source's answer would not show whether the requests to another holder are lost.
     if (is_queued && contains_replica(other_holders, slot.holder) &&
-        slot.timer.get_attempt_count() < kMaxAttemptsAtOtherHolder) {
+        slot.timer.get_attempt_count() < kMaxAttemptsAtOtherHolder &&
+        context_.peers[slot.holder].last_receive_time > now - kMaxOtherHolderSilence) {
       holder = slot.holder;
     }
-    const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
+    const Duration timeout = get_timeout(holder);
     const HolderProgress& progress = progress_[slot.holder];
     MonotonicTime postponed_time;
     if (is_queued) {
       const bool is_repeatable = unrepeatable_counts[slot.holder] == 0;
       unrepeatable_counts[slot.holder] -= !is_repeatable;
       postponed_time = (is_repeatable ? progress.arrival_time : now) + timeout;
+      const MonotonicTime echo_check_time = now + kEchoCheckInterval;
+      next_sweep_time_ = std::min(next_sweep_time_, echo_check_time);
+      if (!may_repeat_request(context_.peers[holder], now, slot.request_time, slot.repeat_count))
+        postponed_time = std::max(postponed_time, echo_check_time);
     } else if (slot.request_number > 0) {
       // A later request has been answered, so this one is lost unless answers are being reordered.
       // A queue at the holder widens the gap between two reordered requests.
@@ -196,9 +219,19 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
       }
     }
     if (slot.timer.get_due_time() <= now && now < postponed_time) slot.timer.reset(postponed_time);
-    if (slot.timer.get_due_time() <= now && remaining_count > 0) {
+    const bool is_due = slot.timer.get_due_time() <= now ||
+                        (slot.request_number > progress.request_number && !is_queued);
+    if (is_due && slot.repeat_count > 0 && !is_queued && remaining_count > 0 &&
+        mean_payload_bytes_ > kMaxUnfragmentedBytes) {
+      congestion_window_ = std::max<size_t>(std::min(congestion_window_, count) - 1, 1);
+      if (number > window[congestion_window_ - 1]) break;
+    }
+    if (is_due && remaining_count > 0) {
       --remaining_count;
-      if (slot.request_number > 0) repeated_holders |= get_mask(holder);
+      if (slot.request_number > 0) {
+        repeated_holders |= get_mask(holder);
+        ++slot.repeat_count;
+      }
       if (!is_queued) {
         slot.holder = holder;
         slot.request_number = ++request_count_;

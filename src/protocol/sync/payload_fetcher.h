@@ -45,6 +45,7 @@ class PayloadFetcher {
     ReplicaIndex holder = 0;
     uint64_t request_number = 0;  // Counts the requested keys, from 1. It is 0 before a request.
     MonotonicTime request_time;   // Of the newest attempt.
+    uint32_t repeat_count = 0;    // Of all attempts but the first.
     bool is_overtaken = false;
   };
   struct HolderProgress {
@@ -57,12 +58,17 @@ class PayloadFetcher {
   Slot& get_slot(uint64_t number) { return slots_[number - first_slot_number_]; }
   MonotonicTime get_sweep_time() const { return std::max(next_sweep_time_, earliest_sweep_time_); }
   size_t get_keys_per_burst() const;
-  size_t get_window() const;
+  size_t get_max_window() const;
+  size_t get_window() const { return std::min(get_max_window(), congestion_window_); }
   void pop_slot();
   void record_arrival(const Slot& slot);
-  // Whether the slot's holder has answered neither its request nor a later one.
+  Duration get_timeout(ReplicaIndex holder) const;
+  // Whether the slot's holder has echoed a later heartbeat, and its answers have paused for a
+  // timeout.
+  bool is_answer_lost(const Slot& slot) const;
+  // Whether the slot's holder has answered neither its request nor a later message.
   bool may_be_queued(const Slot& slot) const {
-    return slot.request_number > progress_[slot.holder].request_number;
+    return slot.request_number > progress_[slot.holder].request_number && !is_answer_lost(slot);
   }
   bool try_hold_batch(Slot& slot);
   void remove_arrived_payloads();
@@ -80,6 +86,9 @@ class PayloadFetcher {
   uint64_t held_bytes_ = 0;
   uint64_t mean_payload_bytes_ = 1024;
   uint64_t fetched_count_ = 0;
+  // In keys. Each arrival adds one, and each answer that is lost again takes one away, so random
+  // loss leaves it large, and a full queue does not.
+  size_t congestion_window_ = SIZE_MAX / 2;
   FetchWindow fetch_window_;
   MonotonicTime next_sweep_time_;
   MonotonicTime earliest_sweep_time_;

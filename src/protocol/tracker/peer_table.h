@@ -28,6 +28,7 @@ struct Peer {
   StandingDelay standing_round_trip;
   MonotonicTime last_echo_time;       // When a heartbeat last echoed a newer one of this replica.
   uint64_t sent_heartbeat_count = 0;  // To the peer.
+  MonotonicTime last_send_time;       // Of the newest of those.
   double loss_share = 0;              // A moving average over the peer's heartbeats.
   std::optional<MonotonicTime> shutdown_wait_time;  // Of its last ShutdownWait.
   // When the peer's first heartbeat arrived, or the last one with which it took part.
@@ -50,6 +51,15 @@ struct Peer {
   // Whether the peer has received a heartbeat that this process sent after `time`.
   bool has_answered_since(MonotonicTime time) const {
     return has_answered && heartbeat.echo && heartbeat.echo->sent > time;
+  }
+  // The least time between two heartbeats to the peer. It is positive only while their round trip
+  // is long, since frequent heartbeats alone can keep the queue of a slow link full.
+  Duration get_heartbeat_spacing(MonotonicTime now) const {
+    constexpr int kHeartbeatsPerRoundTrip = 8;
+    if (!is_alive(now) || !has_answered || !heartbeat.echo) return 0ns;
+    // An echo's age also includes the heartbeat intervals of both replicas.
+    const Duration round_trip = now - heartbeat.echo->sent - 2 * kIdleHeartbeatInterval;
+    return std::clamp(round_trip / kHeartbeatsPerRoundTrip, 0ns, kIdleHeartbeatInterval * 4 / 5);
   }
   // Whether to replace the peer's token for a message that echoes this replica's heartbeat of
   // `echoed_time`. Only a peer that takes no part asks for that. An older message is a delayed one,

@@ -6,6 +6,9 @@
 
 namespace cidrel {
 
+// A leader whose entries wait this long without any commit is not ready, nor are its proxies.
+inline constexpr Duration kCommitStallTimeout = 5s;
+
 // The timeout has a bound, or the round trips of an overload would set timers that outlast it by
 // seconds. An early timeout is cheap, since it sends only a probe or a few keys.
 inline Duration compute_first_timeout(Duration round_trip) {
@@ -19,8 +22,8 @@ class RetryTimer {
   uint32_t get_attempt_count() const { return attempt_count_; }
 
   // Records an attempt, and schedules the next one.
-  void record_attempt(MonotonicTime now, Duration first_timeout) {
-    const Duration timeout = first_timeout * (1 << std::min(attempt_count_++, 10U));
+  void record_attempt(MonotonicTime now, Duration first_timeout, uint32_t max_doubling_count = 10) {
+    const Duration timeout = first_timeout * (1 << std::min(attempt_count_++, max_doubling_count));
     due_time_ = now + std::min(timeout, std::max(first_timeout, kMaxTimeout));
   }
   // The peer is answering, so a timeout is a random loss and no reason to wait longer.

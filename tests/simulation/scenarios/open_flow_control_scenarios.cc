@@ -142,25 +142,5 @@ TEST_P(OpenFlowControlScenario, KnownIssueZoneRelaysLoseLargeRepliesOfPipelinedR
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
 }
 
-TEST_P(OpenFlowControlScenario, KnownIssueProxyIsReadyWithoutAConnectedMajority) {
-  options_.replica_count = 5;
-  start_cluster();
-  for (const ReplicaIndex index : {0, 3}) get_replica(index).crash();
-  commit_credits(0, "alice", 1);
-  ASSERT_TRUE(cluster_->get_proxy(0).get_status().is_ready);
-  // Proxy 0 still reaches all three replicas.
-  get_network().partition_hosts(get_replica_mask(1, 4) | get_proxy_mask(1), get_replica_mask(2));
-  world_.run_for(3s);
-  for (const uint32_t proxy_index : {0, 1}) {
-    Clients clients = connect_clients(1, proxy_index);
-    send_appends(clients, 1);
-    ASSERT_EQ(collect_replies(clients).error_count, 1);
-  }
-  ASSERT_FALSE(cluster_->get_proxy(1).get_status().is_ready);
-
-  const bool is_ready = cluster_->get_proxy(0).get_status().is_ready;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ready), "is_ready");
-}
-
 }  // namespace
 }  // namespace cidrel::simulation

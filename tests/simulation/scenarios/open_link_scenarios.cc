@@ -6,62 +6,9 @@
 namespace cidrel::simulation {
 namespace {
 
-class OpenLinkScenario : public ClientLoadScenario {
- protected:
-  static constexpr size_t kLargestPayloadBytes = 64 << 10;
-
-  // Each replica outside the leader's zone gets a queue of its own.
-  void limit_links_to_other_zones(const LinkLimits& limits) {
-    for (ReplicaIndex index = 0; index < options_.replica_count; ++index) {
-      if (index % 3 != 0) limit_link(kAllHosts, get_replica_mask(index), limits);
-    }
-  }
-  // Sends one small write to the proxy that has had no load.
-  int count_small_write_errors() {
-    Clients clients = connect_clients(1, 1);
-    send_appends(clients, 1);
-    return collect_replies(clients).error_count;
-  }
-};
+class OpenLinkScenario : public ClientLoadScenario {};
 INSTANTIATE_TEST_SUITE_P(, OpenLinkScenario, testing::Values(1, 2),
                          testing::PrintToStringParamName());
-
-TEST_P(OpenLinkScenario, KnownIssueBatchLargerThanTheLinkBufferStopsAllCommits) {
-  start_cluster();
-  Clients clients = connect_clients(1);
-  send_appends(clients, kLargestPayloadBytes);
-  ASSERT_EQ(collect_replies(clients).error_count, 0);
-  limit_links_to_other_zones({.megabits_per_second = 100, .queue_bytes = 40'000});
-  send_appends(clients, 20'000);
-  ASSERT_EQ(collect_replies(clients).error_count, 0);
-  ASSERT_EQ(count_small_write_errors(), 0);
-
-  send_appends(clients, kLargestPayloadBytes);
-  collect_replies(clients);
-  const int error_count = count_small_write_errors();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
-}
-
-// The links need about 6 s for the pipeline.
-TEST_P(OpenLinkScenario, KnownIssuePayloadFetchesKeepASlowLinkCongested) {
-  constexpr int kWriteCount = 32;
-  options_.replica_count = 5;
-  start_cluster();
-  Clients clients = connect_clients(1);
-  send_appends(clients, kLargestPayloadBytes, kWriteCount);
-  ASSERT_EQ(collect_replies(clients).error_count, 0);
-  world_.run_for(1s);
-  limit_links_to_other_zones({.megabits_per_second = 3, .queue_bytes = 150'000});
-  send_appends(clients, kLargestPayloadBytes);
-  ASSERT_EQ(collect_replies(clients).error_count, 0);
-  ASSERT_EQ(count_small_write_errors(), 0);
-
-  send_appends(clients, kLargestPayloadBytes, kWriteCount);
-  collect_replies(clients);
-  world_.run_for(5s);
-  const int error_count = count_small_write_errors();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
-}
 
 // The link needs about 1 s for all replies, and the request timeout is 5 s.
 TEST_P(OpenLinkScenario, KnownIssueLargeRepliesTimeOutOnALimitedLink) {
@@ -81,7 +28,7 @@ TEST_P(OpenLinkScenario, KnownIssueLargeRepliesTimeOutOnALimitedLink) {
 }
 
 TEST_P(OpenLinkScenario, KnownIssueStreamedImportIsRefused) {
-  constexpr int kWriteCount = 8000;
+  constexpr int kWriteCount = 12000;
   start_cluster();
   for (const uint32_t proxy_index : {0, 1}) {
     limit_link(get_proxy_mask(proxy_index), kAllReplicas,

@@ -73,14 +73,36 @@ TEST_F(FramingTest, CompletesALargeMessageWhoseAttemptsAllLoseTheirEnd) {
   EXPECT_TRUE(received_ == std::vector{message});
 }
 
+TEST_F(FramingTest, CompletesAMessageOfAnySizeIfOnlyTheFirstDatagramOfEachAttemptArrives) {
+  for (const size_t datagram_count : {2, 3, 5, 8, 13, 50, 64}) {
+    const Bytes message = generate_message((datagram_count - 1) * kCapacity);
+    received_.clear();
+    for (size_t attempt = 0; attempt < 2 * datagram_count && received_.empty(); ++attempt)
+      parse_frames(pack_messages({message}).front());
+    EXPECT_TRUE(received_ == std::vector{message}) << datagram_count;
+  }
+}
+
+TEST_F(FramingTest, CompletesAMessageAlthoughThousandsOfOthersSeparateItsAttempts) {
+  const Bytes message = generate_message(700);
+  Bytes other_message = message;
+  for (uint32_t count = 1; count < 2'000'000 && received_.empty(); ++count) {
+    other_message.replace(0, sizeof(count), encode_values(count));
+    packer_.begin_attempt(other_message);
+    if (count % 10'000 == 0) parse_frames(pack_messages({message}).front());
+  }
+  EXPECT_TRUE(received_ == std::vector{message});
+}
+
 TEST_F(FramingTest, KeepsTheFragmentsOfDifferentMessagesAndSourcesApart) {
   const Bytes message = generate_message(700, 1);
-  parse_frames(pack_messages({message})[0], PeerId{0});
-  parse_frames(pack_messages({message})[0], PeerId{0});
-  parse_frames(pack_messages({message})[1], PeerId{1});
+  const std::vector<Bytes> plaintexts = pack_messages({message});
+  parse_frames(plaintexts[0], PeerId{0});
+  parse_frames(plaintexts[0], PeerId{0});
+  parse_frames(plaintexts[1], PeerId{1});
   parse_frames(pack_messages({generate_message(700, 2)})[1], PeerId{0});
   EXPECT_THAT(received_, IsEmpty());
-  parse_frames(pack_messages({message})[1], PeerId{0});
+  parse_frames(plaintexts[1], PeerId{0});
   EXPECT_THAT(received_, ElementsAre(message));
 }
 
