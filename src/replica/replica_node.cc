@@ -9,6 +9,17 @@
 #include "storage/transfer/transfer_messages.h"
 
 namespace cidrel {
+namespace {
+
+// Only the window decides which request IDs are forgotten, so only it needs a majority. With the
+// default batch age, the value equals that of release 0.4.0.
+uint64_t compute_control_fingerprint(const DedupRetention& retention) {
+  constexpr uint64_t kHashedBatchAge = 20'000'000;
+  return compute_checksum(
+      encode_values(DedupRetention{retention.window_commands, kHashedBatchAge}));
+}
+
+}  // namespace
 
 ReplicaNodeOptions ReplicaNodeOptions::make_tiny() {
   return {.protocol = {.log_memory_bytes = 32 << 10},
@@ -27,8 +38,15 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
     const ReplicaNodeEnvironment& environment, const ReplicaNodeOptions& options,
     const std::function<ClockReading()>& read_clock) {
   const StorageEnvironment& storage = environment.storage;
-  const MemberEnvironment& member = environment.member;
+  MemberEnvironment member = environment.member;
   const Membership& membership = member.membership;
+  const auto execution_version =
+      std::make_shared<std::atomic<uint32_t>>(membership.versions.execution);
+  member.publish_membership =
+      [execution_version, publish = environment.member.publish_membership](const Membership& next) {
+        *execution_version = next.versions.execution;
+        publish(next);
+      };
   CIDREL_RETURN_IF_ERROR(check_version_support(membership.versions, member.supported_versions));
   const DirectoryIdentity identity{storage.cluster_id, membership.find_member(member.name)->slot,
                                    membership.get_voter_count()};
@@ -49,6 +67,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   scoped_storage.stored_log = node->stored_log_.get();
   scoped_storage.replica_index = identity.replica_index;
   scoped_storage.peer_list = peer_list;
+  scoped_storage.get_execution_version = [execution_version] { return execution_version->load(); };
   node->router_.emplace(environment.message_sender, &storage.peers.get())
       .set_routes(membership.list_voter_slots());
   scoped_storage.peers = node->peers_.emplace(*node->router_);
@@ -100,7 +119,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
       peer_list.get_own_index(),
       membership.get_voter_count(),
       storage.boot_nonce,
-      compute_checksum(encode_values(options.storage.dedup_retention)),
+      compute_control_fingerprint(options.storage.dedup_retention),
       node->origin_.get_trust(),
       node->origin_.was_mark_missing(),
       node->origin_.get_shared_tokens()};

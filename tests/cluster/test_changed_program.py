@@ -28,6 +28,14 @@ def changed_program(tmp_path_factory):
             "state.put(key, command.arguments[1].bytes);", 'state.put(key, "changed");'))
 
 
+@pytest.fixture(scope="module")
+def extended_program(tmp_path_factory):
+    """Adds KV.FIRST in execution version 3."""
+    declaration = '{99, "KV.FIRST", CommandKind::kWrite, "", {key}, 99, {}, false, 3}, {kDelete,'
+    return build_example("key_value", tmp_path_factory.mktemp("extended"),
+                         lambda text: text.replace("{kDelete,", declaration))
+
+
 def get_fingerprint(program):
     return run_command(program, "--version").stdout.split("\nprogram ")[1].strip()
 
@@ -114,11 +122,43 @@ def test_rolling_upgrade_needs_the_declaration(create_cluster, original_program,
     assert cluster.connect_client().execute_command(*SET_COMMAND) == [1, b"ok"]
 
 
+def test_earlier_program_restores_a_checkpoint_only_from_before_finalize(
+        create_cluster, original_program, extended_program, tmp_path):
+    cluster, target = create_cluster(), create_cluster()
+    for founded in cluster, target:
+        founded.command = (original_program,)
+        founded.start("--replicas", 1, "--proxies", 1,
+                      "--set=storage.checkpoint_interval_bytes=65536")
+        founded.stop()
+    copy_key(cluster.directory / "secrets/request-id.key", target)
+    declare_compatible_programs(cluster,
+                                *map(get_fingerprint, (original_program, extended_program)))
+    cluster.command = (extended_program,)
+    cluster.start()
+
+    def restore_new_checkpoint(name):
+        client = cluster.connect_client()
+        checkpoint_index = cluster.get_node_status("replica-0")["last_index"]
+
+        def has_new_checkpoint():
+            client.execute_command("LOG.APPEND", client.execute_command("LOG.TAIL"), "x" * 60000)
+            return cluster.get_node_status("replica-0")["checkpoint_index"] > checkpoint_index
+
+        wait_until(has_new_checkpoint)
+        cluster.run_with_config("backup", "--to", tmp_path / name)
+        shutil.rmtree(target.directory / "data")
+        return target.run_with_config("restore", "--name", "replica-0", "--from", tmp_path / name,
+                                      "--position", client.execute_command("LOG.TAIL"), check=False)
+
+    assert restore_new_checkpoint("before").returncode == 0
+    cluster.run_with_config("upgrade", "finalize")
+    result = restore_new_checkpoint("after")
+    assert result.returncode == 1 and "checkpoint has execution version 3" in result.stderr
+
+
 def test_finalize_refuses_builds_whose_new_commands_differ(create_cluster, original_program,
-                                                           tmp_path):
-    declaration = '{99, "KV.FIRST", CommandKind::kWrite, "", {key}, 99, {}, false, 3}, {kDelete,'
-    first_program = build_example("key_value", tmp_path,
-                                  lambda text: text.replace("{kDelete,", declaration))
+                                                           extended_program, tmp_path):
+    first_program = extended_program
     second_program = shutil.copy(first_program, tmp_path / "second")
     second_program.write_bytes(first_program.read_bytes().replace(b"KV.FIRST", b"KV.OTHER"))
     cluster = create_cluster()

@@ -44,5 +44,23 @@ TEST_P(Scenario, LeaderWithALastingBacklogLogsAChangedRetention) {
   EXPECT_EQ(cluster_->get_view_count(), view_count);
 }
 
+TEST_P(Scenario, RetentionIsRemovedAlthoughTheBatchAgesDiffer) {
+  options_.replica_count = 3;
+  options_.replica.storage.dedup_retention = {5, 1'000'000};
+  verifies_history_ = false;
+  start_cluster();
+  world_.run_for(1500ms);
+  for (ReplicaIndex index = 0; index < 3; ++index) {
+    get_replica(index).set_dedup_retention({0, 1000 + index});
+    get_replica(index).stop_cleanly();
+    get_replica(index).start();
+    wait_for_convergence();
+  }
+  world_.run_for(1500ms);
+  const auto position = call_command(0, {"LEDGER.CREDIT", "credit", "alice", "1"}).position;
+  commit_credits(0, "other", 20);
+  EXPECT_EQ(call_command(0, {"LEDGER.CREDIT", "credit", "alice", "1"}).position, position);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
