@@ -45,6 +45,12 @@ class PeerList {
     }
     return members;
   }
+  // Returns the peers, and then the other members.
+  std::vector<ReplicaIndex> list_all_members() const {
+    std::vector<ReplicaIndex> members = list_peers();
+    for (const ReplicaIndex member : list_other_members()) members.push_back(member);
+    return members;
+  }
   bool is_empty() const {
     const auto [self, replica_count] = value_->load();
     return self == 0 && replica_count == 1;

@@ -601,9 +601,7 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(staging_.remove_staged_orphans(orphans_));
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
     Result<bool> has_repaired =
-        is_complete ? false
-                    : repair_.run_step(backfill_end, durable_position, runner,
-                                       std::bind_front(&OrphanStore::adopt_entries, &orphans_));
+        is_complete ? false : repair_.run_step(backfill_end, durable_position, runner, orphans_);
     if (has_repaired && *has_repaired) return true;
     // An orphan may be the last copy of its entries until each of its positions is stored again.
     CIDREL_RETURN_IF_ERROR(orphans_.remove_redundant_orphans(durable_position));

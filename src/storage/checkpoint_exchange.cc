@@ -1,7 +1,6 @@
 #include "storage/checkpoint_exchange.h"
 
 #include <algorithm>
-#include <iterator>
 
 #include "base/coverage.h"
 #include "base/replica_names.h"
@@ -67,9 +66,8 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
     // The timeouts of unreachable learners must not delay a transfer from a peer.
     asks_other_members_ |=
         !has_peers() || (transfer_.is_active() && !transfer_.get_progress().last_error.empty());
-    std::vector<ReplicaIndex> sources = peers_.list_peers();
-    if (asks_other_members_)
-      std::ranges::copy(peers_.list_other_members(), std::back_inserter(sources));
+    std::vector<ReplicaIndex> sources =
+        asks_other_members_ ? peers_.list_all_members() : peers_.list_peers();
     transfer_.request({is_pausing_ ? state.executed_index : LogIndex{UINT64_MAX},
                        std::move(sources), is_pausing_ || is_first_round,
                        scrubber_.list_damaged_names(), max_gap_position});

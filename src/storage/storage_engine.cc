@@ -738,6 +738,7 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
   space_monitor_.set_pending_merge_bytes(state_files_.get_pending_output_bytes());
 
   store_->retire_files(dedup_index_.take_obsolete_files());
+  if (space_monitor_.get_max_obsolete_bytes() == 0) store_->release_replaced();
   store_->limit_spare_files(space_monitor_.get_spare_disk_bytes());
   if (is_removing_files_ || !store_->has_retired_files()) return;
   is_removing_files_ = true;

@@ -15,6 +15,7 @@ Result<bool> ForkProver::extend_forks(PositionRange range, TaskRunner* runner) {
   const MonotonicTime now = catalog_.get_file_system().get_io_scheduler().read_time();
   if (std::exchange(log_id_, log->id) != log->id) {
     derived_hashes_.clear();
+    summed_hashes_.clear();
     retry_time_ = now;
   }
   if (now >= retry_time_) {
@@ -81,7 +82,9 @@ Result<std::optional<Position>> ForkProver::find_last_shared_position(uint64_t p
     candidates.insert(inherited.positions.first - 1);
 
   ArchiveReader reader(archive_, [parent_id] { return LogIdentity{.id = parent_id}; });
-  const HistorySource parent = [&](const HistoryReadRequest& request) {
+  const HistorySource parent = [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
+    if (runner != nullptr && !runner->pause_for({}))
+      return make_system_error(ECANCELED, "the comparison was interrupted by shutdown");
     return reader.read(request, last);
   };
   // The loop inserts only lower positions, which it visits later.
@@ -99,14 +102,39 @@ Result<std::optional<Position>> ForkProver::find_last_shared_position(uint64_t p
       continue;
     }
     // A retry in a later view has the same request hash, and another time.
-    if (page->request_hashes.empty() ||
-        !catalog_.check_branches(page->branches, {position, position}, {})) {
+    if (!catalog_.check_branches(page->branches, {position, position}, {})) continue;
+    CIDREL_ASSIGN_OR_RETURN(const auto own_hash, find_own_hash(position));
+    if (!own_hash) continue;
+    if (!page->request_hashes.empty()) {
+      if (own_hash == page->request_hashes.back()) return std::optional(position);
       continue;
     }
-    CIDREL_ASSIGN_OR_RETURN(const auto own_hash, find_own_hash(position));
-    if (own_hash == page->request_hashes.back()) return std::optional(position);
+    CIDREL_ASSIGN_OR_RETURN(const auto first, archive_.find_first_position(forks, runner));
+    CIDREL_ASSIGN_OR_RETURN(
+        const auto sum,
+        sum_parent_entries(parent_id, parent, {first.value_or(position), position}));
+    if (own_hash == sum) return std::optional(position);
   }
   return std::optional<Position>();
+}
+
+Result<std::optional<Hash128>> ForkProver::sum_parent_entries(uint64_t parent_id,
+                                                              const HistorySource& parent,
+                                                              PositionRange range) {
+  const std::pair key(parent_id, range.last);
+  if (summed_hashes_.contains(key)) return summed_hashes_.at(key);
+  std::optional<Hash128> hash = Hash128();
+  if (range.first > Position{1}) {
+    CIDREL_ASSIGN_OR_RETURN(hash, find_own_hash(range.first - 1));
+  }
+  if (!hash) return hash;
+  const HistorySource source = [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
+    Result<HistoryPage> page = parent(request);
+    return page && page->is_trimmed ? Error{"the archive has a declared gap", ENOENT} : page;
+  };
+  const Result<Hash128> sum = sum_request_terms(source, range, catalog_.get_hasher());
+  if (!sum && !indicates_unreadable_entry(sum.get_error())) return sum.get_error();
+  return summed_hashes_[key] = sum ? std::optional(*hash + *sum) : std::nullopt;
 }
 
 Result<std::optional<Hash128>> ForkProver::find_own_hash(Position position) {

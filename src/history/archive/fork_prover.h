@@ -36,6 +36,10 @@ class ForkProver {
   Result<std::optional<Position>> find_last_shared_position(uint64_t parent_id, PositionRange range,
                                                             TaskRunner* runner);
   Result<std::optional<Hash128>> find_own_hash(Position position);
+  // Entries of releases 0.1.0 and 0.2.0 have no stored hash. This adds the terms of `parent` in
+  // `range` to this log's hash before it.
+  Result<std::optional<Hash128>> sum_parent_entries(uint64_t parent_id, const HistorySource& parent,
+                                                    PositionRange range);
 
   HistoryArchive& archive_;
   const SegmentCatalog& catalog_;
@@ -48,6 +52,8 @@ class ForkProver {
   MonotonicTime retry_time_;
   // By position and anchor. Each derivation reads the whole deduplication index.
   std::map<std::pair<Position, Position>, std::optional<Hash128>> derived_hashes_;
+  // By parent and last position. Each sum downloads the parent's objects.
+  std::map<std::pair<uint64_t, Position>, std::optional<Hash128>> summed_hashes_;
 };
 
 }  // namespace cidrel

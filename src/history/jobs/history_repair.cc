@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "history/jobs/orphan_store.h"
 #include "protocol/types/command_compression.h"
 
 namespace cidrel {
@@ -67,7 +68,7 @@ HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
       prover_(std::move(prover)) {}
 
 Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_position,
-                                     TaskRunner& runner, const OrphanAdopter& adopt_orphans) {
+                                     TaskRunner& runner, OrphanStore& orphans) {
   Result<bool> result = catalog_.check_next_trailers();
   if (!result || *result) return result;
   Position from = std::max(catalog_.get_summary().first_position, backfill_end + 1);
@@ -78,10 +79,10 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   while (const auto missing = catalog_.find_missing(from, durable_position)) {
     PositionRange unavailable;
     Position end = missing->range.last + 1;
-    Status repaired = repair_range(*missing, unavailable, end, adopt_orphans, runner);
+    Status repaired = repair_range(*missing, unavailable, end, orphans, runner);
     // A trim may pass a lost range, or one before a range that is given up, and delete its orphan.
     if (!repaired) {
-      const Result<bool> has_adopted = adopt_orphans(missing->range.last);
+      const Result<bool> has_adopted = orphans.adopt_entries(missing->range.last);
       if (!has_adopted) repaired = has_adopted.get_error();
       if (has_adopted && *has_adopted) repaired = {};
       if (has_adopted && !*has_adopted) absent_ranges.push_back(missing->range);
@@ -215,8 +216,7 @@ Position HistoryRepair::find_gap_end(PositionRange range,
 }
 
 Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& unavailable,
-                                   Position& end, const OrphanAdopter& adopt_orphans,
-                                   TaskRunner& runner) {
+                                   Position& end, OrphanStore& orphans, TaskRunner& runner) {
   std::vector<ReplicaIndex> gap_peers;
   const auto read_from_disks = [&](HistoryReadRequest request) {
     request.is_archive_allowed = false;
@@ -268,6 +268,17 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
         "configuration, or name it in log.abandoned_archive",
         std::exchange(unavailable, {}).last);
   }
+  // The peers' lower limit must not delete the last copy of an entry that no archive has.
+  if (page.is_trimmed && !is_within_limit(options_, page.retention_bytes) &&
+      (checker_ == nullptr || unavailable.first <= page.dropped_position) &&
+      orphans.find_first_position() <= unavailable.last) {
+    CIDREL_ASSIGN_OR_RETURN(const bool has_adopted, orphans.adopt_entries(unavailable.last));
+    if (has_adopted) return {};
+    if (unavailable.last < missing.range.last) {
+      return make_error("only the missing position {} can prove the orphans before it",
+                        unavailable.last + 1);
+    }
+  }
   // What precedes the archive needs no store, so that this replica records it before it is ready.
   if (const CatalogSummary summary = catalog_.get_summary();
       checker_ != nullptr && unavailable.first <= page.dropped_position &&
@@ -278,7 +289,7 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   }
   // A listing justifies no deletion of an orphan. Once adopted, its trim compares the objects.
   if (checker_ != nullptr) {
-    if (const Result<bool> has_adopted = adopt_orphans(unavailable.last);
+    if (const Result<bool> has_adopted = orphans.adopt_entries(unavailable.last);
         has_adopted && *has_adopted)
       return {};
   }
@@ -479,6 +490,8 @@ Result<HistoryPage> HistoryRepair::read_trimmed_from_other_members(HistoryReadRe
       report.oldest_position = std::min(report.oldest_position, page->oldest_position);
     } else if (reports_damage(page)) {
       report.oldest_position = find_gap_end({request.from, report.oldest_position - 1}, {member});
+      // It may have yet to adopt the entry from an orphan.
+      has_all_answers &= fetch_absent_range(member, {request.from, request.from}).get_count() > 0;
     } else if (!page || page->entry_count > 0) {
       has_all_answers = false;
     }

@@ -14,6 +14,8 @@ namespace cidrel {
 inline constexpr std::string_view kHistoryBlocksMethod = "history.blocks";
 inline constexpr std::string_view kHistoryAbsenceMethod = "history.absence";
 
+class OrphanStore;
+
 // The first position of `range` satisfies `predicate`. Returns a later one that does not, though
 // its predecessor does, or the position after `range`.
 Position find_range_end(PositionRange range, const std::function<bool(Position)>& predicate);
@@ -22,8 +24,6 @@ Position find_range_end(PositionRange range, const std::function<bool(Position)>
 // no durable state: what is missing follows from the catalog.
 class HistoryRepair {
  public:
-  using OrphanAdopter = std::function<Result<bool>(Position)>;
-
   // `own_source` reads this replica's intact blocks. Without an archive, `checker` is null,
   // `prover` is empty and `archive_source` is not used.
   HistoryRepair(SegmentCatalog& catalog, HistorySource own_source, PeerRpcClient& client,
@@ -31,11 +31,11 @@ class HistoryRepair {
                 ArchiveChecker* checker, std::optional<ForkProver> prover);
 
   // Every position through `durable_position` should be in the catalog. Returns true if the step
-  // made progress. A range that no source supplies is *absent* if `adopt_orphans`, called with its
-  // last position, returns false. It is *lost* only if it is absent or trimmed on every peer.
-  // A StagingDownload is fetching the positions through `backfill_end`.
+  // made progress. A range that no source supplies is *absent* if `orphans` have
+  // nothing to adopt through its last position. It is *lost* only if it is absent or trimmed on
+  // every peer. A StagingDownload is fetching the positions through `backfill_end`.
   Result<bool> run_step(Position backfill_end, Position durable_position, TaskRunner& runner,
-                        const OrphanAdopter& adopt_orphans);
+                        OrphanStore& orphans);
   // Call it between steps. Returns, once, the rest of a gap whose start a peer's disk has supplied.
   PositionRange take_backfill_range() { return std::exchange(backfill_range_, {}); }
 
@@ -113,7 +113,7 @@ class HistoryRepair {
   // with ENODATA if no archive has its first position either. After an Error, it may lower `end` to
   // the next position that a source may have.
   Status repair_range(const CatalogEntry& missing, PositionRange& unavailable, Position& end,
-                      const OrphanAdopter& adopt_orphans, TaskRunner& runner);
+                      OrphanStore& orphans, TaskRunner& runner);
   // For a `range` that the peers' disks lack. `report` is their answer.
   Status repair_from_archives(PositionRange range, const HistoryPage& report, TaskRunner& runner);
   Status copy_range(const CatalogEntry& missing, const HistorySource& source, TaskRunner& runner);

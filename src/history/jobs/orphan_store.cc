@@ -36,6 +36,12 @@ Status OrphanStore::load() {
   return {};
 }
 
+Position OrphanStore::find_first_position() const {
+  Position first = kMaxPosition;
+  for (const Orphan& orphan : orphans_) first = std::min(first, orphan.range.first);
+  return first;
+}
+
 Status OrphanStore::save_uncommitted_entries(const UncommittedEntries& entries) {
   const HistoryPage& page = entries.page;
   CIDREL_ASSERT(page.entry_count > 0 && page.request_hashes.size() == page.entry_count + size_t{1},
@@ -53,6 +59,8 @@ Status OrphanStore::save_uncommitted_entries(const UncommittedEntries& entries) 
 }
 
 Status OrphanStore::orphan_full_segments() {
+  summed_ranges_.clear();
+  summed_position_ = {};
   FileSystem& file_system = catalog_.get_file_system();
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(catalog_.get_directory()));
   for (const std::string& name : names) {
@@ -145,11 +153,21 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
   // nothing, because a follower's unsynced entries may be in another order than the leader's.
   if (const auto conflict = branches.find_conflict(reader.get_branches(), range))
     range.last = *conflict - 1;
-  CIDREL_ASSIGN_OR_RETURN(auto match, find_last_match(orphan, source, range));
-  if (!match) {
-    CIDREL_ASSIGN_OR_RETURN(match, find_archive_match(source, range));
+  const Error unproven_error =
+      make_system_error(ENODATA, "{} may belong to another log", orphan.path);
+  if (range.get_count() == 0) return unproven_error;
+  std::optional<HashPoint> match;
+  if (const auto entry = source({range.last, 1}); entry && !entry->hash_point) {
+    CIDREL_ASSIGN_OR_RETURN(const bool is_proven, prove_unhashed_entries(orphan, source, range));
+    if (!is_proven) return unproven_error;
+  } else {
+    CIDREL_ASSIGN_OR_RETURN(match, find_last_match(orphan, source, range));
+    if (!match) {
+      CIDREL_ASSIGN_OR_RETURN(match, find_archive_match(source, range));
+    }
+    if (!match) return unproven_error;
+    range.last = match->position;
   }
-  if (!match) return make_system_error(ENODATA, "{} may belong to another log", orphan.path);
   CIDREL_ASSIGN_OR_RETURN(
       const SegmentInfo copy,
       copy_to_segment(
@@ -160,12 +178,90 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
               CIDREL_RETURN_IF_ERROR(copy_archived_times(request.from, page));
             return page;
           },
-          {range.first, match->position}, catalog_.get_file_system(), catalog_.get_directory(),
+          range, catalog_.get_file_system(), catalog_.get_directory(),
           {.block_bytes = block_bytes_, .handle_untagged = catalog_.get_untagged_handler()}));
-  CIDREL_ASSERT(copy.range.last == match->position && copy.last_hash == match->hash,
+  CIDREL_ASSERT(copy.range.last == range.last && (!match || copy.last_hash == match->hash),
                 "the copy from {} ends at position {} without the proven hash of position {}",
-                orphan.path, copy.range.last, match->position);
+                orphan.path, copy.range.last, range.last);
   return copy;
+}
+
+Result<bool> OrphanStore::prove_unhashed_entries(const Orphan& orphan, const HistorySource& source,
+                                                 PositionRange range) {
+  const std::optional<HashPoint> anchor = find_next_hash(range.last);
+  if (!anchor) return false;
+  const auto is_summed = [&] {
+    const auto summed = summed_ranges_.find(orphan.path);
+    return summed != summed_ranges_.end() && summed->second.contains(range.first) &&
+           summed->second.contains(range.last);
+  };
+  if (!is_summed() && anchor->position != summed_position_) {
+    Status status = sum_prefix(*anchor);
+    if (!status && is_resource_exhaustion(status.get_error())) return status.get_error();
+  }
+  if (is_summed()) return true;
+
+  // After a trim, the deduplication records yield the hashes on both sides.
+  std::tuple comparison(orphan.path, range.last, anchor->position);
+  if (!derive_hashes_ || failed_comparisons_.contains(comparison)) return false;
+  const PositionRange hashed_range{std::max(range.first - 1, Position{1}), range.last};
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<Hash128> hashes, derive_hashes_(hashed_range, *anchor));
+  if (hashes.size() == hashed_range.get_count()) {
+    CIDREL_ASSIGN_OR_RETURN(const Hash128 sum,
+                            sum_request_terms(source, range, catalog_.get_hasher()));
+    if ((range.first == Position{1} ? sum : hashes.front() + sum) == hashes.back()) return true;
+  }
+  failed_comparisons_.insert(std::move(comparison));
+  return false;
+}
+
+std::optional<HashPoint> OrphanStore::find_next_hash(Position position) const {
+  const std::optional<HashPoint> checkpoint = catalog_.find_hash_point(position);
+  for (auto segment = catalog_.find_at_or_after(position + 1);
+       segment && (!checkpoint || segment->range.first <= checkpoint->position);
+       segment = catalog_.find_at_or_after(segment->range.last + 1)) {
+    if (segment->previous_hash) return HashPoint{segment->range.first - 1, *segment->previous_hash};
+    if (segment->last_hash) return HashPoint{segment->range.last, *segment->last_hash};
+  }
+  return checkpoint;
+}
+
+Status OrphanStore::sum_prefix(const HashPoint& anchor) {
+  // No entry is read until each position has a source. A null orphan stands for the catalog.
+  std::vector<std::pair<const Orphan*, PositionRange>> parts;
+  for (Position next{1}; next <= anchor.position; next = parts.back().second.last + 1) {
+    const std::optional<CatalogEntry> missing = catalog_.find_missing(next, anchor.position);
+    if (!missing || !missing->range.contains(next)) {
+      parts.push_back({nullptr, {next, missing ? missing->range.first - 1 : anchor.position}});
+      continue;
+    }
+    const auto orphan = std::ranges::find_if(
+        orphans_, [&](const Orphan& candidate) { return candidate.range.contains(next); });
+    if (orphan == orphans_.end()) return {};
+    parts.push_back(
+        {&*orphan, {next, std::min({orphan->range.last, missing->range.last, anchor.position})}});
+  }
+  const auto sum_part = [&](const Orphan* orphan, PositionRange range) -> Result<Hash128> {
+    const EntryHasher& hasher = catalog_.get_hasher();
+    if (orphan == nullptr)
+      return sum_request_terms(std::bind_front(&SegmentCatalog::read, &catalog_), range, hasher);
+    CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader, open_segment(*orphan, orphan->path));
+    return sum_request_terms(create_source(reader), range, hasher);
+  };
+  Hash128 hash;
+  for (const auto& [orphan, range] : parts) {
+    const Result<Hash128> sum = sum_part(orphan, range);
+    // Damage would fail each further sum too.
+    if (!sum && sum.get_error().error_number != ENOENT && !is_resource_exhaustion(sum.get_error()))
+      summed_position_ = anchor.position;
+    CIDREL_RETURN_IF_ERROR(sum);
+    hash = hash + *sum;
+  }
+  summed_position_ = anchor.position;
+  for (const auto& [orphan, range] : parts) {
+    if (orphan != nullptr && hash == anchor.hash) summed_ranges_[orphan->path] = range;
+  }
+  return {};
 }
 
 Result<HistoryPage> OrphanStore::read_archive(const HistoryReadRequest& request) const {

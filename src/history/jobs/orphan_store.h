@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -30,6 +31,9 @@ class OrphanStore {
   Status load();
   // The last position of any orphan whose entries this replica had committed.
   Position get_orphaned_position() const { return orphaned_position_; }
+
+  // The first position of any orphan, or kMaxPosition.
+  Position find_first_position() const;
 
   // Durably stores `entries`, which are not empty.
   Status save_uncommitted_entries(const UncommittedEntries& entries);
@@ -63,6 +67,14 @@ class OrphanStore {
   Result<std::optional<HashPoint>> find_last_match(const Orphan& orphan,
                                                    const HistorySource& source,
                                                    PositionRange range);
+  // The same for entries of releases 0.1.0 and 0.2.0, which have no stored hash. Only the sum of
+  // all their terms between two known hashes proves them, so it returns all of `range` or nothing.
+  Result<bool> prove_unhashed_entries(const Orphan& orphan, const HistorySource& source,
+                                      PositionRange range);
+  // Returns the first known hash at or after `position`, beyond any unhashed segments.
+  std::optional<HashPoint> find_next_hash(Position position) const;
+  // Fills `summed_ranges_` if the segments and orphans from position 1 on add up to `anchor`.
+  Status sum_prefix(const HashPoint& anchor);
   // The page is empty if the archive lacks the position. Fails with EAGAIN during an outage.
   Result<HistoryPage> read_archive(const HistoryReadRequest& request) const;
   // Gives each entry of `page` that the archive has its archived time. An uncommitted entry can be
@@ -82,6 +94,10 @@ class OrphanStore {
   // The path, the last compared position and the anchor's position of each comparison without a
   // match. A comparison may read every deduplication run, so it is not repeated.
   std::set<std::tuple<std::string, Position, Position>> failed_comparisons_;
+  // What sum_prefix() has proved, by path, and the anchor of its last complete sum. Both describe
+  // the current log.
+  std::map<std::string, PositionRange> summed_ranges_;
+  Position summed_position_;
 };
 
 }  // namespace cidrel

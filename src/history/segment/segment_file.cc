@@ -217,8 +217,11 @@ Result<HistoryPage> SegmentReader::read(const HistoryReadRequest& request) const
   auto block = std::ranges::lower_bound(blocks_, request.from, {}, &SegmentBlock::last_position);
   for (; block != blocks_.end(); ++block) {
     const Position first = block == blocks_.begin() ? range_.first : block[-1].last_position + 1;
-    if (const auto hash = page.entry_count == 0 ? find_request_hash(first - 1) : std::nullopt)
-      page.hash_point = {first - 1, *hash};
+    if (const auto hash = page.hash_point ? std::nullopt : find_request_hash(first - 1)) {
+      // A page has hashes for all of its entries or for none.
+      if (page.entry_count > 0 && request.needs_hashes) break;
+      if (page.entry_count == 0) page.hash_point = {first - 1, *hash};
+    }
     const Result<Bytes> entries = read_entries(*block, first, resolver);
     if (!entries && page.entry_count == 0) return entries.get_error();
     if (!entries || !extend_page(request, first, *entries, page)) break;

@@ -2,6 +2,18 @@
 
 namespace cidrel {
 
+Result<Hash128> sum_request_terms(const HistorySource& source, PositionRange range,
+                                  const EntryHasher& hasher) {
+  Hash128 sum;
+  while (range.get_count() > 0) {
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage page, read_next_entries(source, range));
+    CIDREL_ASSIGN_OR_RETURN(const auto terms, hasher(range.first, page.entries));
+    for (const Hash128 term : terms) sum = sum + term;
+    range.first = range.first + page.entry_count;
+  }
+  return sum;
+}
+
 Result<HistoryPage> read_with_hashes(const HistorySource& source, const HistoryReadRequest& request,
                                      const EntryHasher& hasher) {
   CIDREL_ASSIGN_OR_RETURN(HistoryPage page, source(request));
@@ -9,14 +21,10 @@ Result<HistoryPage> read_with_hashes(const HistorySource& source, const HistoryR
       !page.request_hashes.empty()) {
     return page;
   }
-  Hash128 hash = page.hash_point->hash;
-  for (PositionRange range{page.hash_point->position + 1, request.from - 1};
-       range.get_count() > 0;) {
-    CIDREL_ASSIGN_OR_RETURN(const HistoryPage earlier, read_next_entries(source, range));
-    CIDREL_ASSIGN_OR_RETURN(const auto terms, hasher(range.first, earlier.entries));
-    for (const Hash128 term : terms) hash = hash + term;
-    range.first = range.first + earlier.entry_count;
-  }
+  CIDREL_ASSIGN_OR_RETURN(
+      Hash128 hash,
+      sum_request_terms(source, {page.hash_point->position + 1, request.from - 1}, hasher));
+  hash = hash + page.hash_point->hash;
   CIDREL_ASSIGN_OR_RETURN(const auto terms, hasher(request.from, page.entries));
   page.request_hashes.reserve(terms.size() + 1);
   page.request_hashes.push_back(hash);

@@ -33,6 +33,10 @@ struct UncommittedEntries {
   HistoryPage page;  // With `branches` and `request_hashes`.
 };
 
+// Returns the sum of the terms of the entries of `range`, which may be empty.
+Result<Hash128> sum_request_terms(const HistorySource& source, PositionRange range,
+                                  const EntryHasher& hasher);
+
 // Reads from `source`. For a request with `needs_hashes`, it also sets HistoryPage::request_hashes,
 // unless `hasher` is empty or the page has no `hash_point`.
 Result<HistoryPage> read_with_hashes(const HistorySource& source, const HistoryReadRequest& request,

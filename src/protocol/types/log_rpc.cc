@@ -9,7 +9,7 @@ Result<Bytes> LogRpcClient::call(ReplicaIndex replica, std::string_view method, 
 void LogRpcRegistry::register_method(std::string_view method, RpcHandler handler) {
   registry_.register_method(
       method,
-      [&stored_log_id = stored_log_id_, is_open = method == open_method_,
+      [&stored_log_id = stored_log_id_, is_open = method.starts_with(open_method_),
        handler = std::move(handler)](ByteView request) -> Result<Bytes> {
         ByteReader reader(request);
         LogId id;

@@ -24,8 +24,8 @@ class LogRpcClient final : public PeerRpcClient {
 
 class LogRpcRegistry final : public RpcRegistry {
  public:
-  // `stored_log_id` outlives the handlers. While it is 0, they refuse every call. The exception is
-  // `open_method`, whose requests name their data by a hash.
+  // `stored_log_id` outlives the handlers. While it is 0, they refuse every call. The exceptions
+  // are the methods that begin with `open_method`, whose callers check the data by a hash.
   LogRpcRegistry(RpcRegistry& registry, const std::atomic<LogId>& stored_log_id,
                  std::string_view open_method)
       : registry_(registry), stored_log_id_(stored_log_id), open_method_(open_method) {}

@@ -14,6 +14,7 @@ namespace {
 
 // With this many bytes to remove, removals no longer pause.
 constexpr uint64_t kMaxRemovalBacklogBytes = uint64_t{64} << 30;
+constexpr std::string_view kReplacedManifestName = "manifest-replaced";
 
 }  // namespace
 
@@ -52,8 +53,23 @@ Status CheckpointStore::publish(const CheckpointPin& manifest, uint64_t generati
   CIDREL_RETURN_IF_ERROR(write_manifests(*manifest));
   const std::lock_guard lock(mutex_);
   published_ = manifest;
-  for (const std::string& name : std::exchange(unlisted_names_, {})) retired_sizes_[name] = 0;
+  retire_unlisted_files();
   return {};
+}
+
+void CheckpointStore::retire_unlisted_files() {
+  replaced_.reset();
+  for (const std::string& name : std::exchange(unlisted_names_, {})) retired_sizes_[name] = 0;
+}
+
+CheckpointPin CheckpointStore::pin_replaced() const {
+  const std::lock_guard lock(mutex_);
+  return replaced_;
+}
+
+void CheckpointStore::release_replaced() {
+  const std::lock_guard lock(mutex_);
+  if (replaced_) retire_unlisted_files();
 }
 
 Status CheckpointStore::write_manifests(const Manifest& manifest) {
@@ -106,10 +122,15 @@ Status CheckpointStore::unpublish() {
     CIDREL_RETURN_IF_ERROR(file_system_.remove_file(join_path(copy_directory_, kManifestCopyName)));
     CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(copy_directory_));
   }
-  CIDREL_RETURN_IF_ERROR(file_system_.remove_file(get_path(kManifestFileName)));
+  if (!pin_published() ||
+      !file_system_.rename_file(get_path(kManifestFileName), get_path(kReplacedManifestName))) {
+    CIDREL_RETURN_IF_ERROR(file_system_.remove_file(get_path(kManifestFileName)));
+  }
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   const std::lock_guard lock(mutex_);
-  published_.reset();
+  if (!published_) return {};
+  replaced_ = std::exchange(published_, nullptr);
+  retired_sizes_.erase(unlisted_names_.emplace_back(kReplacedManifestName));
   return {};
 }
 
@@ -139,8 +160,11 @@ Status CheckpointStore::remove_all_except(const CheckpointPin& manifest) {
       CIDREL_RETURN_IF_ERROR(file_system_.remove_file(get_path(name)));
     }
   }
+  Result<Manifest> replaced = read_manifest(file_system_, directory_, kReplacedManifestName);
+  const CheckpointPin replaced_pin = replaced ? pin_manifest(*std::move(replaced)) : nullptr;
   const std::lock_guard lock(mutex_);
   published_ = manifest;
+  replaced_ = replaced_pin;
   return {};
 }
 

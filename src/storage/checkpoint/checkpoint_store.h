@@ -44,8 +44,14 @@ class CheckpointStore {
   // For a failed publish() that will not be retried. The manifest's copy may name its files.
   void abandon_publication();
   uint64_t get_generation() const { return generation_; }
-  // Blocks. Durably removes the published manifest.
+  // Blocks. Durably withdraws the published manifest. Its files may be the last intact copy of a
+  // part of the next checkpoint, so they stay as the *replaced* checkpoint until the next
+  // publish().
   Status unpublish();
+  // Returns the replaced checkpoint, or null.
+  CheckpointPin pin_replaced() const;
+  // Gives up the replaced checkpoint early, for a disk that has no room for it.
+  void release_replaced();
   // Blocks. Reads the manifest, or else its copy. Fails with ENOENT if there is neither. It also
   // fails if the copy shows that the manifest is foreign.
   Result<Manifest> read_stored_manifest() const;
@@ -70,6 +76,7 @@ class CheckpointStore {
 
  private:
   Status write_manifests(const Manifest& manifest);
+  void retire_unlisted_files();  // Requires `mutex_`.
   // Returns an unprotected retired name and forgets it, or returns an empty name.
   std::string take_removable_name();
 
@@ -85,6 +92,7 @@ class CheckpointStore {
   mutable std::mutex mutex_;
   uint64_t name_count_ = 0;
   CheckpointPin published_;
+  CheckpointPin replaced_;
   std::vector<std::weak_ptr<const Manifest>> pins_;
   std::map<std::string, uint64_t> retired_sizes_;  // By name.
   std::vector<std::string> unlisted_names_;        // Retired by the next publish().

@@ -6,6 +6,7 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "storage/checkpoint/checkpoint_loader.h"
+#include "storage/transfer/transfer_messages.h"
 
 namespace cidrel {
 
@@ -137,13 +138,25 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::repair_runs(
   const auto replace_run = [&](CheckpointFile& file) -> Status {
     CIDREL_ASSIGN_OR_RETURN(
         RepairedRun run, repair_run(environment_, history, store.get_directory(), manifest, file));
+    const auto try_unproven_source = [&](const HistorySource& entries,
+                                         std::optional<ReplicaIndex> member) {
+      Result<RepairedRun> other =
+          repair_run(environment_, entries, store.get_directory(), manifest, file, member);
+      if (other && other->file.digest == file.digest) std::swap(run, *other);
+      if (other) store.retire_files({other->file});
+    };
     // Only the damaged file's digest can prove entries of releases 0.1.0 and 0.2.0.
     if (!run.lost_keys.is_empty() &&
         manifest.branches.find_branch(run.lost_keys.positions.first).log_tag == 0) {
-      Result<RepairedRun> other =
-          repair_run(environment_, unproven_history, store.get_directory(), manifest, file);
-      if (other && other->file.digest == file.digest) std::swap(run, *other);
-      if (other) store.retire_files({other->file});
+      try_unproven_source(unproven_history, std::nullopt);
+    }
+    // The same holds for the records of a learner, or of a state that an accepted loss has
+    // replaced.
+    for (const ReplicaIndex member : environment_.peers.list_all_members()) {
+      if (run.lost_keys.is_empty()) break;
+      const ReadUnprovenRecordsRequest probe{{.positions = run.lost_keys.positions}};
+      if (call_checkpoint_source(environment_.client, member, probe))
+        try_unproven_source(history, member);
     }
     CIDREL_PROBE("storage.run_salvaged");
     if (run.file.digest == file.digest) {

@@ -38,10 +38,12 @@ bool is_history_sufficient(const HistorySource& history, const Manifest& manifes
 class RunRepairer {
  public:
   RunRepairer(const RunRepairEnvironment& environment, const HistorySource& history,
-              const Manifest& manifest, PositionRange positions, RunWriter& writer)
+              const Manifest& manifest, PositionRange positions, RunWriter& writer,
+              std::optional<ReplicaIndex> unproven_source)
       : preparer_(environment.commands, environment.hasher),
         client_(environment.client),
-        peers_(environment.peers.list_peers()),
+        peers_(unproven_source ? std::vector{*unproven_source} : environment.peers.list_peers()),
+        allows_unproven_(unproven_source.has_value()),
         history_(history),
         checkpoint_position_(manifest.summary.position),
         dedup_floor_(manifest.summary.dedup_floor),
@@ -65,7 +67,7 @@ class RunRepairer {
             client_, peers_,
             {checkpoint_position_, positions_, static_cast<uint32_t>(first),
              static_cast<uint32_t>(std::min(last, kPrefixCount - 1)), dedup_floor_, id_loss_count_},
-            records_);
+            records_, allows_unproven_);
       }
     }
     std::ranges::sort(records_, precedes_in_run, &RunRecord::get_view);
@@ -119,6 +121,7 @@ class RunRepairer {
   BatchPreparer preparer_;
   PeerRpcClient& client_;
   std::vector<ReplicaIndex> peers_;
+  const bool allows_unproven_;
   const HistorySource& history_;
   const Position checkpoint_position_;
   const Position dedup_floor_;
@@ -274,7 +277,8 @@ void LostKeys::add_keys(const LostKeys& other) {
 
 Result<RepairedRun> repair_run(const RunRepairEnvironment& environment,
                                const HistorySource& history, const std::string& directory,
-                               const Manifest& manifest, const CheckpointFile& damaged) {
+                               const Manifest& manifest, const CheckpointFile& damaged,
+                               std::optional<ReplicaIndex> unproven_source) {
   CheckpointStore& store = environment.store;
   const RunResult run = Run::open(store.get_file_system(), directory, damaged);
   if (!run && !indicates_damage(run.get_error())) return run.get_error();
@@ -289,7 +293,7 @@ Result<RepairedRun> repair_run(const RunRepairEnvironment& environment,
                                             environment.dedup_options.get_block_bytes(tier)));
   writer.select_records(run ? summary->selection : RunSelection(),
                         std::make_shared<const IdPeriods>(manifest.id_periods));
-  RunRepairer repairer(environment, history, manifest, positions, writer);
+  RunRepairer repairer(environment, history, manifest, positions, writer, unproven_source);
   std::vector<PrefixRange> lost_ranges;
   CIDREL_RETURN_IF_ERROR(run ? repair_blocks(**run, repairer, lost_ranges)
                              : rebuild_all_blocks(damaged.digest.size, repairer));

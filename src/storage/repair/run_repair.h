@@ -36,9 +36,12 @@ struct RepairedRun {
 
 // Writes a new file in the store for the run `damaged` of `manifest`, whose files are in
 // `directory`: the records of the intact blocks, and in place of the others those that `history`
-// yields without execution, or that the peers' runs hold. Blocks.
+// yields without execution, or that the peers' runs hold. With `unproven_source`, that member's
+// records replace the peers', and the result is valid only if it has the digest of `damaged`.
+// Blocks.
 Result<RepairedRun> repair_run(const RunRepairEnvironment& environment,
                                const HistorySource& history, const std::string& directory,
-                               const Manifest& manifest, const CheckpointFile& damaged);
+                               const Manifest& manifest, const CheckpointFile& damaged,
+                               std::optional<ReplicaIndex> unproven_source = std::nullopt);
 
 }  // namespace cidrel

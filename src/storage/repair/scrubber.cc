@@ -168,7 +168,11 @@ Scrubber::RepairOutcome Scrubber::repair_file(const CheckpointFile& file,
   const StagedFile staged = make_staged_file(environment_, file.digest);
   const DownloadPlan plan{.renames = {{staged.path, environment_.store.get_path(file.name)}}};
   std::vector<ReplicaIndex> damaged_peers;
-  const bool has_intact_copy = std::ranges::any_of(peers_.list_peers(), [&](ReplicaIndex peer) {
+  // The timeouts of unreachable learners must not delay the other repairs, which the first failure
+  // starts.
+  const std::vector<ReplicaIndex> sources =
+      is_damage_confirmed ? peers_.list_all_members() : peers_.list_peers();
+  const bool has_intact_copy = std::ranges::any_of(sources, [&](ReplicaIndex peer) {
     if (!repair_runner_->pause_for({})) return false;
     const Status status = FileDownload(environment_, peer, staged).download_all();
     if (!status && status.get_error().error_number == EBADMSG) damaged_peers.push_back(peer);

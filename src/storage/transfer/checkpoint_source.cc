@@ -52,6 +52,7 @@ void CheckpointSource::register_methods(RpcRegistry& registry) {
   register_method<PinCheckpointRequest>(registry);
   register_method<ReadCheckpointFileRequest>(registry);
   register_method<ReadRunRecordsRequest>(registry);
+  register_method<ReadUnprovenRecordsRequest>(registry);
   register_method<ReadStateHashesRequest>(registry);
   register_method<ReportDamageRequest>(registry);
   register_method<ReleaseCheckpointRequest>(registry);
@@ -90,7 +91,8 @@ Result<Bytes> CheckpointSource::handle_request(const ReadCheckpointFileRequest& 
     return make_system_error(EINVAL, "cannot read {} bytes at offset {} of a file of {} bytes",
                              request.size, request.offset, request.digest.size);
   }
-  for (const CheckpointPin& pin : {renew_lease(request.lease_id), store_.pin_published()}) {
+  for (const CheckpointPin& pin :
+       {renew_lease(request.lease_id), store_.pin_published(), store_.pin_replaced()}) {
     if (!pin) continue;
     for (const CheckpointFile& file : pin->list_files()) {
       if (file.digest != request.digest) continue;
@@ -105,6 +107,10 @@ Result<Bytes> CheckpointSource::handle_request(const ReadCheckpointFileRequest& 
 
 Result<Bytes> CheckpointSource::handle_request(const ReadRunRecordsRequest& request) const {
   return read_run_records(store_, request);
+}
+
+Result<Bytes> CheckpointSource::handle_request(const ReadUnprovenRecordsRequest& request) const {
+  return read_unproven_records(store_, request);
 }
 
 Result<Bytes> CheckpointSource::handle_request(const ReadStateHashesRequest& request) const {

@@ -37,6 +37,7 @@ class CheckpointSource {
   Result<Bytes> handle_request(const PinCheckpointRequest& request);
   Result<Bytes> handle_request(const ReadCheckpointFileRequest& request);
   Result<Bytes> handle_request(const ReadRunRecordsRequest& request) const;
+  Result<Bytes> handle_request(const ReadUnprovenRecordsRequest& request) const;
   Result<Bytes> handle_request(const ReadStateHashesRequest& request) const;
   Result<Bytes> handle_request(const ReportDamageRequest& request);
   Result<Bytes> handle_request(const ReleaseCheckpointRequest& request);

@@ -62,27 +62,10 @@ Status append_records(const Run& run, const ReadRunRecordsRequest& request,
   return {};
 }
 
-}  // namespace
-
-Result<Bytes> read_run_records(const CheckpointStore& store, const ReadRunRecordsRequest& request) {
-  const CheckpointPin manifest = store.pin_published();
-  const Position position = manifest ? manifest->summary.position : Position();
-  // With a window, a later checkpoint may have dropped records that the caller's replay needs.
-  // A control batch can raise the floor without a write, so that checkpoint may have any position.
-  if (!manifest || position < request.positions.last ||
-      manifest->summary.dedup_floor >= std::max(request.dedup_floor + 1, request.positions.first) ||
-      (position > request.checkpoint_position &&
-       (!manifest->dedup_window.empty() || manifest->summary.dedup_floor != Position()))) {
-    return make_error("the checkpoint at position {} may lack records of the positions {} to {}",
-                      position, request.positions.first, request.positions.last);
-  }
-  // The caller must transfer the whole checkpoint, or the two would keep different request IDs.
-  if (manifest->id_loss_count != request.id_loss_count) {
-    return make_error("the checkpoint has given up request IDs {} times, and the caller's {} times",
-                      manifest->id_loss_count, request.id_loss_count);
-  }
+Result<Bytes> read_manifest_records(const CheckpointStore& store, const Manifest& manifest,
+                                    const ReadRunRecordsRequest& request) {
   std::vector<std::shared_ptr<const Run>> runs;
-  for (const CheckpointFile& file : manifest->dedup_files) {
+  for (const CheckpointFile& file : manifest.dedup_files) {
     CIDREL_ASSIGN_OR_RETURN(auto run,
                             Run::open(store.get_file_system(), store.get_directory(), file));
     if (run->get_summary().first_position <= request.positions.last &&
@@ -104,8 +87,40 @@ Result<Bytes> read_run_records(const CheckpointStore& store, const ReadRunRecord
   return encode_values(reply);
 }
 
+}  // namespace
+
+Result<Bytes> read_run_records(const CheckpointStore& store, const ReadRunRecordsRequest& request) {
+  const CheckpointPin manifest = store.pin_published();
+  const Position position = manifest ? manifest->summary.position : Position();
+  // With a window, a later checkpoint may have dropped records that the caller's replay needs.
+  // A control batch can raise the floor without a write, so that checkpoint may have any position.
+  if (!manifest || position < request.positions.last ||
+      manifest->summary.dedup_floor >= std::max(request.dedup_floor + 1, request.positions.first) ||
+      (position > request.checkpoint_position &&
+       (!manifest->dedup_window.empty() || manifest->summary.dedup_floor != Position()))) {
+    return make_error("the checkpoint at position {} may lack records of the positions {} to {}",
+                      position, request.positions.first, request.positions.last);
+  }
+  // The caller must transfer the whole checkpoint, or the two would keep different request IDs.
+  if (manifest->id_loss_count != request.id_loss_count) {
+    return make_error("the checkpoint has given up request IDs {} times, and the caller's {} times",
+                      manifest->id_loss_count, request.id_loss_count);
+  }
+  return read_manifest_records(store, *manifest, request);
+}
+
+Result<Bytes> read_unproven_records(const CheckpointStore& store,
+                                    const ReadRunRecordsRequest& request) {
+  CheckpointPin manifest = store.pin_replaced();
+  if (!manifest) manifest = store.pin_published();
+  if (!manifest || manifest->summary.position < request.positions.first)
+    return make_error("no checkpoint has the position {}", request.positions.first);
+  return read_manifest_records(store, *manifest, request);
+}
+
 bool fetch_run_records(PeerRpcClient& client, std::vector<ReplicaIndex>& peers,
-                       ReadRunRecordsRequest request, std::vector<RunRecord>& records) {
+                       ReadRunRecordsRequest request, std::vector<RunRecord>& records,
+                       bool allows_unproven) {
   bool is_complete = true;
   uint32_t damage_end = UINT32_MAX;  // The lowest among the peers that lack the current part.
   for (size_t index = 0;;) {
@@ -116,7 +131,10 @@ bool fetch_run_records(PeerRpcClient& client, std::vector<ReplicaIndex>& peers,
       index = 0;
       continue;
     }
-    const Result<Bytes> encoded = call_checkpoint_source(client, peers[index], request);
+    const Result<Bytes> encoded =
+        allows_unproven
+            ? call_checkpoint_source(client, peers[index], ReadUnprovenRecordsRequest{request})
+            : call_checkpoint_source(client, peers[index], request);
     auto reply = encoded ? decode_value<RunRecordsReply>(*encoded) : std::nullopt;
     if (!encoded && is_unanswered_call(encoded.get_error())) {
       std::erase(peers, ReplicaIndex{peers[index]});

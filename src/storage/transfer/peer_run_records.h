@@ -25,10 +25,14 @@ struct RunRecord {
 
 // Serves `request` from the published checkpoint of `store`.
 Result<Bytes> read_run_records(const CheckpointStore& store, const ReadRunRecordsRequest& request);
+// See ReadUnprovenRecordsRequest.
+Result<Bytes> read_unproven_records(const CheckpointStore& store,
+                                    const ReadRunRecordsRequest& request);
 
 // Asks `peers` in turn for each part of `request`, and appends the records to `records`. Returns
 // whether it got every part. It removes from `peers` those that do not answer.
 bool fetch_run_records(PeerRpcClient& client, std::vector<ReplicaIndex>& peers,
-                       ReadRunRecordsRequest request, std::vector<RunRecord>& records);
+                       ReadRunRecordsRequest request, std::vector<RunRecord>& records,
+                       bool allows_unproven = false);
 
 }  // namespace cidrel

@@ -26,7 +26,7 @@ struct PinCheckpointRequest {
 };
 
 // Returns a range of the file with `digest`, and renews the lease. Fails with ENOENT unless the
-// file is in the lease's manifest or in the published one.
+// file is in the lease's manifest or in the published or the replaced one.
 struct ReadCheckpointFileRequest {
   static constexpr std::string_view kMethod = "checkpoint.read";
   uint64_t lease_id = 0;
@@ -57,6 +57,14 @@ struct ReadRunRecordsRequest {
   CIDREL_FIELDS(checkpoint_position, positions, first_prefix, last_prefix, dedup_floor,
                 id_loss_count)
 };
+
+// The same from the replaced checkpoint, or else the published one, with whatever records it has.
+// They may be of another log, so only the digest of the run that they complete can prove them.
+struct ReadUnprovenRecordsRequest : ReadRunRecordsRequest {
+  static constexpr std::string_view kMethod = "checkpoint.read_records";
+};
+static_assert(ReadUnprovenRecordsRequest::kMethod.starts_with(ReadCheckpointFileRequest::kMethod),
+              "a replica of any log must serve both; see LogRpcRegistry");
 
 // Returns the newest records of the source's StateHashLog and checkpoint through `last_index`.
 struct ReadStateHashesRequest {

@@ -64,6 +64,22 @@ class LastCopyTest : public testing::Test, protected HistoryHarness {
   bool wait_for_repair(ReplicaIndex index) {
     return wait_until([&] { return replicas[index].history->get_missing_count() == 0; });
   }
+  // As release 0.2.0 stores them. The replica then restarts with this release.
+  bool commit_unhashed_through(ReplicaIndex index, uint64_t last) {
+    replicas[index].request_hash.reset();
+    if (!open_replica(index) || !commit_checkpoint(index, last)) return false;
+    replicas[index].request_hash = compute_request_hash(last);
+    return open_replica(index).is_ok();
+  }
+  // As after an accepted loss, whose log has the checkpoint at `position`.
+  void replace_state(ReplicaIndex index, uint64_t position, uint64_t log_id = 0) {
+    History& history = *replicas[index].history;
+    bool is_discarded = false;
+    history.discard([&] { is_discarded = true; });
+    ASSERT_TRUE(wait_until([&] { return is_discarded; }));
+    history.skip_to({position});
+    history.set_checkpoint_hash(compute_request_hash(position, log_id));
+  }
   // The replica has the checkpoint at `position`, and no history.
   Status open_without_history(ReplicaIndex index, uint64_t position, uint64_t log_id = 0) {
     stop_replica(index);
@@ -245,6 +261,81 @@ TEST_F(LastCopyTest, OrphansAreNotGivenUpForAListing) {
   replicas[2].history->set_checkpoint_hash(compute_request_hash(1000));
   ASSERT_TRUE(wait_for_repair(2));
   EXPECT_TRUE(check_entries(get_source(2), {{1}, {1000}}));
+}
+
+// The checkpoint of the new log is beyond the orphans, so only a peer's segment proves them.
+TEST_F(LastCopyTest, OrphansOutlastTheTrimOfPeersWithALowerLimit) {
+  archive_store = nullptr;
+  ASSERT_TRUE(open_replica(2) && commit_through(2, 2000));
+  options.retention_bytes = kLimitBytes;
+  for (const ReplicaIndex index : {0U, 1U})
+    ASSERT_TRUE(open_replica(index) && commit_through(index, 2100) && wait_for_trim(index, 1000));
+  replace_state(2, 2100);
+  ASSERT_TRUE(wait_for_repair(2));
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {2100}}));
+}
+
+class UnhashedOrphanTest : public SoleCopyTest {
+ protected:
+  UnhashedOrphanTest() { archive_store = nullptr; }
+};
+
+TEST_F(UnhashedOrphanTest, SumFromTheFirstPositionProvesThem) {
+  ASSERT_TRUE(commit_unhashed_through(0, 1000) && commit_through(0, 1200));
+  replace_state(0, 1200);
+  ASSERT_TRUE(wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {1200}}));
+}
+
+TEST_F(UnhashedOrphanTest, DerivedHashesProveThoseAfterAMissingOne) {
+  derive_request_hashes = [](PositionRange range, const HashPoint& /*anchor*/) {
+    std::vector<Hash128> hashes(range.get_count());
+    hashes.front() = compute_request_hash(range.first.value);
+    hashes.back() = compute_request_hash(range.last.value);
+    return hashes;
+  };
+  ASSERT_TRUE(commit_unhashed_through(0, 1000));
+  const std::string path = list_segments(replicas[0].disk).front();
+  ASSERT_TRUE(replicas[0].disk.remove_file(path));
+  replace_state(0, 1000);
+  const Position last_lost = parse_range(path).last;
+  ASSERT_TRUE(
+      wait_until([&] { return replicas[0].history->get_missing_count() == last_lost.value; }));
+  EXPECT_TRUE(check_entries(get_source(0), {last_lost + 1, {1000}}));
+}
+
+TEST_F(UnhashedOrphanTest, ThoseOfAnotherLogStayUnproven) {
+  ASSERT_TRUE(commit_unhashed_through(0, 1000));
+  replace_state(0, 1000, /*log_id=*/1);
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->get_lost_count() == 1000; }));
+}
+
+// A backfill has joined both kinds of entries in one segment.
+TEST_F(LastCopyTest, OrphanThatBeginsAmongUnhashedEntriesIsAdopted) {
+  archive_store = nullptr;
+  ASSERT_TRUE(commit_unhashed_through(1, 20) && commit_through(1, 40));
+  const HistorySource source = get_source(1);
+  stop_replica(0);
+  replicas[0].disk.restart();
+  ASSERT_TRUE(replicas[0].disk.create_directories("/history"));
+  const auto read_one_segment = [&](HistoryReadRequest request) {
+    request.max_count = 20;
+    return source(request);
+  };
+  ASSERT_TRUE(copy_to_segment(read_one_segment, {{1}, {40}}, replicas[0].disk, "/history",
+                              {.block_bytes = 1 << 20, .name_suffix = ".orphan"}));
+  stop_replica(1);
+  replicas[0].checkpoint_position = {40};
+  replicas[0].request_hash = compute_request_hash(40);
+  ASSERT_TRUE(open_replica(0) && wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {40}}));
+}
+
+TEST_F(SoleCopyTest, SumProvesTheUnhashedArchiveOfAReplacedLog) {
+  ASSERT_TRUE(commit_unhashed_through(0, 1000) && wait_for_archive(0));
+  replicas[0].log = {.id = 8, .replaced_ids = {7}};
+  ASSERT_TRUE(open_without_history(0, 1000) && wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {1000}}));
 }
 
 // Log 7 has archived the positions 1 to 1000, and log 8 replaces it.

@@ -29,8 +29,8 @@ class ExchangeCluster {
     auto& backend = get_peer(index).servers.get_server(0);
     for (const std::string_view method :
          {PinCheckpointRequest::kMethod, ReadCheckpointFileRequest::kMethod,
-          ReadRunRecordsRequest::kMethod, ReadStateHashesRequest::kMethod,
-          ReleaseCheckpointRequest::kMethod, kHistoryReadMethod}) {
+          ReadRunRecordsRequest::kMethod, ReadUnprovenRecordsRequest::kMethod,
+          ReadStateHashesRequest::kMethod, ReleaseCheckpointRequest::kMethod, kHistoryReadMethod}) {
       local.servers.get_server(index).register_method(
           method, [=, this, &backend](ByteView request) -> Result<Bytes> {
             if (method == kHistoryReadMethod && !is_history_served) return make_error("timeout");

@@ -62,6 +62,45 @@ TEST_F(PeerRepairTest, DamagedRunsOfPeersSupplyTheLostRecords) {
   EXPECT_TRUE(is_checkpoint_intact());
 }
 
+// The parameter is whether the peer restarts after an accepted loss has discarded its state.
+class ReplacedCheckpointTest : public PeerRepairTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    write_checkpoints_and_trim_history();
+    disconnect_peer(2);
+    get_peer(1).storage->discard_state();
+    get_peer(1).executed_index = {};
+    get_peer(1).run_for(200ms);
+    ASSERT_TRUE(!GetParam() || get_peer(1).open_storage());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, ReplacedCheckpointTest, testing::Bool());
+
+TEST_P(ReplacedCheckpointTest, SuppliesTheLostRecordsUntilItsReplacementIsPublished) {
+  const size_t file_count = get_peer(1).list_checkpoint_files("dedup-").size();
+  damage_run(local, 10);
+  ASSERT_TRUE(local.open_storage());
+  run_for(5s);
+  EXPECT_EQ(local.storage->describe_damage(), "");
+  EXPECT_TRUE(is_checkpoint_intact());
+
+  EXPECT_EQ(get_peer(1).list_checkpoint_files("dedup-").size(), file_count);
+  get_peer(1).commit_line("LOG.APPEND id x");
+  get_peer(1).write_checkpoint();
+  get_peer(1).run_for(200ms);
+  EXPECT_EQ(get_peer(1).list_checkpoint_files("dedup-").size(), 1);
+  EXPECT_EQ(get_peer(1).list_checkpoint_files("manifest").size(), 1);
+}
+
+TEST_P(ReplacedCheckpointTest, YieldsToAnExhaustedDisk) {
+  simulation::SimulatedFileSystem& disk = get_peer(1).file_system;
+  ASSERT_FALSE(get_peer(1).list_checkpoint_files("dedup-").empty());
+  disk.set_capacity(disk.get_used_bytes());
+  get_peer(1).run_for(200ms);
+  EXPECT_THAT(get_peer(1).list_checkpoint_files(), testing::IsEmpty());
+}
+
 TEST_F(PeerRepairTest, DamagedBlockOfAPeerHidesOnlyItsOwnRecords) {
   write_checkpoints_and_trim_history();
   std::vector<RunRecord> all_records;

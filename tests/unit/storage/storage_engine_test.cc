@@ -318,10 +318,12 @@ TEST_F(StorageEngineTest, DiscardedStateNeverReturns) {
   executed_index = {};
   run_for(50ms);
   EXPECT_EQ(commit_line("LEDGER.BALANCE merchant"), "0 ok 0 0");
-  EXPECT_THAT(list_checkpoint_files("state"), testing::IsEmpty());
   file_system.lose_power();
   ASSERT_TRUE(open_storage());
   EXPECT_EQ(storage->get_committed_summary(), StateSummary());
+  commit_line("LEDGER.BALANCE merchant");
+  write_checkpoint();
+  EXPECT_THAT(list_checkpoint_files("state"), testing::IsEmpty());
 }
 
 TEST(StorageCrashTest, PowerLossAtAnyOperationKeepsTheReportedCheckpointAndItsHistory) {
