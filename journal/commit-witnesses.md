@@ -11,7 +11,7 @@ beside an archive with 900 later entries. A running learner was ignored likewise
 
 - **A learner** sends its commit point while no leader is known to store it. Like a proxy's, it keeps a rebooted candidate with a
   shorter log from installing a view. A leader compares the hash, from its disk if the learner has diverged.
-- **The archive.** `ArchiveWitness` reads the log's last intact archived entry once after a reboot, and retries every second during an
+- **The archive.** `ArchiveWitness` reads the log's last intact archived entry [whenever several disks may be old](bugs/archive_witness_needed_rebooted_leader.md), and retries every second during an
   outage. The leader's position must reach it, and the command, the reply and the request hash must match.
 
 A deposed leader rightly lacks later commits. So a leader acts only once a majority has answered it in its view after the evidence

@@ -142,6 +142,8 @@ mtype = { LEARNER, INCOMPLETE, UNCONFIRMED, CONFIRMED }
 typedef Disk {
   mtype state = LEARNER;
   bool holds_seal, holds_votes;
+  bool has_used_record; /* Since the last reboot. */
+  bool is_superseded; /* The seal names a later incarnation. */
   bool has_disk_id = true;
   bool has_boot_id = true
 }
@@ -152,11 +154,13 @@ inline copy_disk(to, from) {
   to.state = from.state;
   to.holds_seal = from.holds_seal;
   to.holds_votes = from.holds_votes;
+  to.is_superseded = from.is_superseded;
   to.has_disk_id = from.has_disk_id;
   to.has_boot_id = from.has_boot_id
 }
 
 inline reboot() {
+  disk.has_used_record = false;
 #ifndef BUG_BOOT_ID_KEPT
   disk.has_boot_id = false;
 #endif
@@ -224,6 +228,18 @@ bool is_seal_committed, is_rolled_back, is_old = true, is_snapshot_old = true;
 #define MAY_TAKE_BOOT_ID (disk.state == CONFIRMED && !disk.holds_seal)
 #endif
 
+#ifdef BUG_ANY_DISK_TAKES_TOKENS
+#define IS_NAMED true
+#else
+#define IS_NAMED !disk.is_superseded
+#endif
+
+#ifdef BUG_RECORD_GIVES_BOOT_ID
+#define IS_CONFIRMED_BY_LEADER true
+#else
+#define IS_CONFIRMED_BY_LEADER !disk.has_used_record
+#endif
+
 proctype AbsentVoter() {
   d_step {
     disk.state = CONFIRMED;
@@ -241,10 +257,26 @@ end:
     disk.state = CONFIRMED;
     disk.holds_seal = disk.holds_seal || is_seal_committed
   }
+  /* A shutdown record confirms the disk, without any leader. */
   :: d_step {
-    is_old && is_seal_committed && disk.state != INCOMPLETE ->
+    is_old && disk.state == UNCONFIRMED -> disk.state = CONFIRMED; disk.has_used_record = true
+  }
+  /* A machine returns that was replaced before the seal. It has not rebooted. */
+  :: d_step {
+    is_seal_committed ->
+    is_old = true;
+    is_rolled_back = false;
+    disk.state = CONFIRMED;
+    disk.is_superseded = true;
+    disk.holds_seal = false;
+    disk.holds_votes = false;
+    disk.has_disk_id = false;
+    disk.has_boot_id = false
+  }
+  :: d_step {
+    is_old && is_seal_committed && disk.state != INCOMPLETE && IS_NAMED ->
     disk.has_disk_id = true;
-    disk.has_boot_id = disk.has_boot_id || MAY_TAKE_BOOT_ID
+    disk.has_boot_id = disk.has_boot_id || (MAY_TAKE_BOOT_ID && IS_CONFIRMED_BY_LEADER)
   }
   :: d_step {
     is_old && is_seal_committed ->

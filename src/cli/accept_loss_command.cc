@@ -232,6 +232,7 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   // The source goes first: if it refuses, no other replica has given anything up.
   nlohmann::json request = forced ? make_membership_request(*forced) : nlohmann::json::object();
   request["view"] = plan.view.value;
+  request["incarnations"] = plan.incarnations.values;
   add_lineage_fields(plan.lineage, request);
   nlohmann::json source_request = request;
   source_request["gap_page_count"] = reviewed.gap_page_count;

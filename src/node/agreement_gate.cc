@@ -152,6 +152,8 @@ AgreementGate::Peer& AgreementGate::find_or_add_peer(PeerId source) {
 }
 
 void AgreementGate::send_announcement(PeerId destination, bool needs_answer) {
+  const auto peer = peers_.find(destination.value);
+  const std::string echoed_instance_id = peer == peers_.end() ? "" : peer->second.instance_id;
   transport_.send(
       destination,
       encode_values(Announcement{.needs_answer = needs_answer,
@@ -159,7 +161,8 @@ void AgreementGate::send_announcement(PeerId destination, bool needs_answer) {
                                  .zone = parameters_.zone,
                                  .settings = settings_},
                     parameters_.instance_id, /*is_exit=*/false, encode_values(get_membership()),
-                    parameters_.is_replica ? encode_values(make_report().log) : Bytes()));
+                    parameters_.is_replica ? encode_values(make_report().log) : Bytes(),
+                    echoed_instance_id));
 }
 
 void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& peer,
@@ -177,18 +180,26 @@ void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& 
   peer.name = std::move(announcement.name);
   peer.zone = std::move(announcement.zone);
   ByteView encoded_membership;
+  bool needs_echo = false;
   if (compare_settings(now, source, peer, announcement.settings) &&
       reader.read(encoded_membership)) {
     const std::optional<Membership> membership = decode_membership(encoded_membership);
     if (membership && is_proxy(source)) {
       adopt_founding_versions(*membership);
+      if (membership->get_generation() > get_membership().get_generation())
+        parameters_.handle_report({.membership = *membership, .is_from_proxy = true});
     } else if (membership && membership->supersedes(get_membership())) {
       ByteView encoded_log;
       if (!reader.read(encoded_log)) encoded_log = {};
-      parameters_.handle_report(decode_report(*membership, encoded_log));
+      MembershipReport report = decode_report(*membership, encoded_log);
+      std::string echoed_instance_id;
+      report.is_unsolicited =
+          reader.read(echoed_instance_id) && echoed_instance_id != parameters_.instance_id;
+      parameters_.handle_report(report);
+      needs_echo = report.is_unsolicited && parameters_.is_replica;
     }
   }
-  if (announcement.needs_answer) send_announcement(source, false);
+  if (announcement.needs_answer || needs_echo) send_announcement(source, needs_echo);
 }
 
 // If every disk lacks its Membership, only a proxy may still have the versions of generation 0.

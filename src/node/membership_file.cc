@@ -17,6 +17,8 @@ struct TokenFile {
 constexpr std::array<TokenFile, 2> kTokenFiles{
     {{"membership.disk-id", &EntryTokens::disk_id}, {"membership.boot-id", &EntryTokens::boot_id}}};
 
+constexpr std::string_view kRebootFileName = "membership.rebooted";
+
 constexpr BlockFormat kReserveFormat{"reserve", 1};
 constexpr std::string_view kReserveFileName = "membership.reserve";
 // The second is for a disk that is still full after new files have taken a part of the first.
@@ -87,6 +89,12 @@ Result<EntryTokenFiles> EntryTokenFiles::open(FileSystem& file_system, const std
       CIDREL_RETURN_IF_ERROR(file_system.remove_file(path));
     }
   }
+  const std::string reboot_path = join_path(directory, kRebootFileName);
+  const Result<Bytes> reboot_marker = read_metadata_file(file_system, reboot_path, kTokenFormat);
+  if (reboot_marker || reboot_marker.get_error().error_number != ENOENT) {
+    files.has_rebooted_with_record_ = is_same_boot;
+    if (!is_same_boot) CIDREL_RETURN_IF_ERROR(file_system.remove_file(reboot_path));
+  }
   // An earlier start may have crashed after its removal. A boot ID cannot outlast a power loss.
   if (!is_disk_intact) CIDREL_RETURN_IF_ERROR(file_system.sync_directory(directory));
   return files;
@@ -100,6 +108,11 @@ Result<EntryTokens> EntryTokenFiles::issue_tokens(Random& random) {
   CIDREL_RETURN_IF_ERROR(replace_tokens(tokens));
   CIDREL_RETURN_IF_ERROR(reserve_membership_space(*file_system_, directory_));
   return tokens_;
+}
+
+Status EntryTokenFiles::store_reboot_with_record() {
+  has_rebooted_with_record_ = true;
+  return write_using_reserve(*file_system_, directory_, kRebootFileName, kTokenFormat, {});
 }
 
 Status EntryTokenFiles::replace_tokens(const EntryTokens& tokens) {

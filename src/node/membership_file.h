@@ -35,11 +35,15 @@ class EntryTokenFiles {
   Result<EntryTokens> issue_tokens(Random& random);
   // Stores those of `tokens` that are not 0.
   Status replace_tokens(const EntryTokens& tokens);
+  // Notes until the next reboot that this one found a ShutdownRecord.
+  Status store_reboot_with_record();
+  bool has_rebooted_with_record() const { return has_rebooted_with_record_; }
 
  private:
   FileSystem* file_system_ = nullptr;
   std::string directory_;
   EntryTokens tokens_;
+  bool has_rebooted_with_record_ = false;
 };
 
 }  // namespace cidrel

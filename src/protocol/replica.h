@@ -91,6 +91,12 @@ class Replica {
   // Takes the operator's word that the disk will not return to its ShutdownRecord, whose peers
   // still have their tokens. Fails until enough other peers have answered.
   Status drop_shutdown_record();
+  ArchiveRequest poll_archive_request() {
+    return context_.self == kLearnerIndex ? ArchiveRequest::kNone
+                                          : commit_witnesses_.poll_archive_request();
+  }
+  // A proxy has `membership`, of a later generation, so its seal was committed.
+  void record_later_seal(const Membership& membership);
   void set_archive_evidence(const ArchiveEvidence& evidence) {
     commit_witnesses_.set_archive_evidence(evidence);
   }
@@ -109,7 +115,7 @@ class Replica {
   void extend_incomplete_log(const LogFragments& fragments, LogIndex readable_index);
 
   // Makes the leader append the seal that begins `next`. A view change may drop it.
-  Status propose_seal(ClockReading now, Membership next);
+  Status propose_seal(ClockReading now, const Membership& current, Membership next);
   // Returns the next generation once its seal has committed. The replica then does nothing more.
   std::optional<Membership> find_committed_seal();
   bool holds_seal_of(const Membership& membership) const;
@@ -121,6 +127,7 @@ class Replica {
   struct EntryEvidence {
     bool is_disk_continuous = false;  // No other disk has voted for it there.
     bool is_confirmed = false;        // Nor has this one, before a rollback.
+    uint64_t incarnation = 0;
   };
   EntryEvidence get_entry_evidence() const;
   // The committed entries of a log that an accepted loss has replaced.

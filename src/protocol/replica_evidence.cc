@@ -59,7 +59,8 @@ Replica::EntryEvidence Replica::get_entry_evidence() const {
   // The peers' tokens would confirm a rollback to the ShutdownRecord.
   return {.is_disk_continuous = true,
           .is_confirmed = disk_state == DiskState::kConfirmed && !is_sealed &&
-                          !context_.metadata.has_shutdown_record()};
+                          !context_.metadata.has_shutdown_record(),
+          .incarnation = context_.metadata.get_incarnation()};
 }
 
 }  // namespace cidrel

@@ -151,7 +151,9 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
             "the operator accepts a loss; new log_id {:?}, new view {}",
             format_log_id(plan.lineage.id), plan.view);
   if (!has_joined) lineage_tracker_.join_log(plan.lineage);
-  if (!is_participating() || metadata.is_resumed_copy()) {
+  context_.metadata.merge_incarnations(plan.incarnations);
+  if (!is_participating() || metadata.is_resumed_copy() ||
+      context_.metadata.is_incarnation_superseded()) {
     context_.metadata.take_new_incarnation(get_epoch(plan.view));
   }
   context_.metadata.set_disk_state(DiskState::kConfirmed);

@@ -10,13 +10,14 @@
 
 namespace cidrel {
 
-Status Replica::propose_seal(ClockReading now, Membership next) {
+Status Replica::propose_seal(ClockReading now, const Membership& current, Membership next) {
   inputs_.now = now;
   if (!leader_) return make_error("{} is not the leader", describe_replica(context_.self));
   const LogLineage& lineage = get_lineage();
   if (lineage.is_renewal_pending()) return make_error("a majority has yet to store the new log_id");
   next.log_ids = lineage.replaced_ids;
   next.log_ids.insert(next.log_ids.begin(), lineage.id);
+  name_disks_of_absent_voters(current, context_.metadata.get().incarnations, next);
   return leader_->append_seal(encode_seal(next));
 }
 
@@ -32,6 +33,15 @@ std::optional<Membership> Replica::find_committed_seal() {
     return std::nullopt;
   return decode_seal(log.get_entry(index).get_payload(), log.get_point(index),
                      context_.get_commit_view());
+}
+
+void Replica::record_later_seal(const Membership& membership) {
+  if (leader_ || membership.log_ids.empty() || membership.log_ids.front() != get_log_id() ||
+      get_epoch(membership.first_view) != get_epoch(context_.get_view())) {
+    return;
+  }
+  // The logs for any later view are sent after that commit.
+  context_.proxy_commit.merge({context_.get_view(), membership.seal.index});
 }
 
 bool Replica::holds_seal_of(const Membership& membership) const {

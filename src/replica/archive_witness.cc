@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kFirstAnswerTimeout = 1s;
 constexpr Duration kArchiveRetryInterval = 1s;
+constexpr ArchiveEvidence kNoEvidence;
 
 // The time is not compared, because two replicas may have logged different attempts of a request.
 bool have_equal_first_entries(const HistoryPage& left, const HistoryPage& right) {
@@ -33,12 +34,20 @@ ArchiveWitness::ArchiveWitness(std::shared_ptr<ObjectStore> store, const std::st
 
 ArchiveWitness::~ArchiveWitness() = default;
 
+void ArchiveWitness::handle_request(ArchiveRequest request) {
+  if (request == ArchiveRequest::kNone) return;
+  // A new read would suspend the evidence against the log.
+  needs_new_entry_ |= !is_enabled_ || (entry_ && evidence_.unmatched_position == Position());
+  is_enabled_ = request == ArchiveRequest::kCompare;
+}
+
 const ArchiveEvidence& ArchiveWitness::poll(MonotonicTime now, LogId log_id,
                                             Position commit_position) {
+  if (!is_enabled_) return kNoEvidence;
   if (now >= wait_deadline_) evidence_.is_awaited = false;
-  if (is_busy_ || log_id == LogId{}) return evidence_;
-  if (log_id != evidence_.log_id) {
-    evidence_ = {.log_id = log_id, .is_awaited = evidence_.log_id == LogId{}};
+  if (is_busy_ || log_id == LogId{}) return needs_new_entry_ ? kNoEvidence : evidence_;
+  if (log_id != evidence_.log_id || needs_new_entry_) {
+    evidence_ = {.log_id = log_id, .is_awaited = std::exchange(needs_new_entry_, false)};
     entry_.reset();
     wait_deadline_ = now + kFirstAnswerTimeout;
     next_attempt_time_ = now;

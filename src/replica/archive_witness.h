@@ -12,15 +12,16 @@ namespace cidrel {
 
 class HistoryArchive;
 
-// Reads the last intact archived entry of the replica's log once, in the background, and compares
-// it with the history as soon as that reaches its position. It retries while the archive is
-// unreachable.
+// Reads the last intact archived entry of the replica's log in the background, once for each
+// request, and compares it with the history as soon as that reaches its position. It retries while
+// the archive is unreachable.
 class ArchiveWitness {
  public:
   ArchiveWitness(std::shared_ptr<ObjectStore> store, const std::string& cluster_id,
                  History& history, TaskRunnerFactory& runner_factory);
   ~ArchiveWitness();
 
+  void handle_request(ArchiveRequest request);
   // `log_id` is 0 while it can still change. Call it in every iteration.
   const ArchiveEvidence& poll(MonotonicTime now, LogId log_id, Position commit_position);
 
@@ -47,6 +48,8 @@ class ArchiveWitness {
   MonotonicTime wait_deadline_;
   MonotonicTime next_attempt_time_;
   bool is_busy_ = false;
+  bool is_enabled_ = false;
+  bool needs_new_entry_ = false;
   std::unique_ptr<TaskRunner> runner_;  // Destroyed first, because its tasks use the other members.
 };
 

@@ -60,6 +60,8 @@ Result<std::unique_ptr<GenerationManager>> GenerationManager::open(Parameters pa
   CIDREL_ASSIGN_OR_RETURN(EntryTokenFiles token_files,
                           EntryTokenFiles::open(file_system, parameters.directory, is_disk_intact,
                                                 !identity.lacks_high_water_mark));
+  if (identity.lacks_high_water_mark && restored.shutdown_record.named_peers != 0)
+    CIDREL_RETURN_IF_ERROR(token_files.store_reboot_with_record());
   std::unique_ptr<GenerationManager> manager(
       new GenerationManager(std::move(parameters), std::move(token_files)));
   manager->is_founding_ = restored.metadata.is_newly_formatted();
@@ -445,7 +447,7 @@ Status GenerationManager::propose_seal(ClockReading now, Membership next) {
   CIDREL_RETURN_IF_ERROR(
       check_version_support(next.versions, parameters_.member.supported_versions));
   next.first_leader = next.find_voter_index(parameters_.member.name).value_or(next.first_leader);
-  return replica_->propose_seal(now, std::move(next));
+  return replica_->propose_seal(now, membership_, std::move(next));
 }
 
 }  // namespace cidrel

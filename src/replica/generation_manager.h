@@ -122,6 +122,7 @@ class GenerationManager final : public MembershipFollower {
   bool is_founding_ = false;
   bool is_stored_ = false;  // Whether the directory has any Membership.
   // The directory was empty, and the replica has not been ready since.
+  bool is_isolated_ = false;  // No other member has answered the last discovery.
   bool is_provisional_ = false;
   MonotonicTime readiness_check_time_;
   std::optional<Membership> correction_;

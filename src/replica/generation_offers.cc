@@ -14,6 +14,7 @@ ReportedLog GenerationManager::describe_log() {
   ReportedLog log{.view = own.view,
                   .is_serving = !is_suspended() && membership_.epoch >= get_epoch(own.view) &&
                                 replica_->is_log_serving()};
+  is_isolated_ &= !log.is_serving;
   log.has_served_recently = selector_.record_service(poll_time_, log.is_serving) &&
                             membership_.find_voter_index(parameters_.member.name);
   // An empty disk may have the ID that `cidrel format` drew.
@@ -23,16 +24,30 @@ ReportedLog GenerationManager::describe_log() {
 }
 
 bool GenerationManager::handle_announcement(const MembershipReport& report) {
+  if (report.is_from_proxy) {
+    replica_->record_later_seal(report.membership);
+    return true;
+  }
   const LocalMember own = replica_->describe_member(membership_);
   if (!ReplicaMembershipSelector::accepts_announcement(own, report)) {
     selector_.record_announcement(poll_time_, own, report.membership);
     return false;
   }
+  // Only the seal itself tells a clone's generation from one of this log. The gate asks the member
+  // at this node's address for the sender, and a discovery shows whether any such member is left.
+  const LogPoint& seal = report.membership.seal;
+  const bool lacks_seal =
+      seal.index > own.log.get_last_index() ||
+      (seal.index > own.log.get_commit_point() && own.log.get_point(seal.index) != seal);
+  if (report.is_unsolicited && lacks_seal && !own.is_empty && !is_isolated_) return true;
   offer_membership(report.membership);
   return true;
 }
 
 void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) {
+  is_isolated_ = std::ranges::all_of(reports, [&](const MembershipReport& report) {
+    return report.log.name == parameters_.member.name;
+  });
   // The replica is between two logs, or the next poll() changes its Membership anyway.
   if (parameters_.execution.is_discarding() || offer_) return;
   offer_ =
@@ -105,8 +120,6 @@ EntryTokens GenerationManager::find_inheritable_tokens(const Membership& next) c
   }
   const Member& current = *membership_.find_member(name);
   const Member& voter = *next.find_member(name);
-  if (voter.tokens.disk_id != 0 && voter.tokens.disk_id != current.tokens.disk_id) return {};
-
   Replica::EntryEvidence evidence = replica_->get_entry_evidence();
   if (role_ == MemberRole::kPendingVoter || needs_rebuild_) {
     const EntryTokens sealed = get_entry_tokens(membership_, current);
@@ -116,7 +129,10 @@ EntryTokens GenerationManager::find_inheritable_tokens(const Membership& next) c
     };
     evidence = {holds_token(&EntryTokens::disk_id), holds_token(&EntryTokens::boot_id)};
   }
-  if (!evidence.is_disk_continuous) return {};
+  if (!evidence.is_disk_continuous || !is_disk_named(membership_, name, evidence.incarnation, next))
+    return {};
+  // A ShutdownRecord confirms a disk without any leader's log, and an entry revokes no record.
+  evidence.is_confirmed &= !token_files_.has_rebooted_with_record();
   CIDREL_PROBE("membership.tokens_inherited");
   const EntryTokens tokens = get_entry_tokens(next, voter);
   return {tokens.disk_id, evidence.is_confirmed ? tokens.boot_id : 0};

@@ -174,10 +174,12 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
            *node->router_, peer_list, replica_identity, protocol.trust_rebooted_disks,
            create_replica, infer_versions, saver},
           std::move(restored), read_clock()));
-  // While the mark excludes a rollback, later archived entries can only be those of a clone.
-  if (archive_store && node->origin_.was_mark_missing()) {
+  if (archive_store) {
     node->archive_witness_.emplace(std::move(archive_store), storage.cluster_id,
                                    node->get_history(), environment.wal_runner_factory);
+    // While the mark excludes a rollback, later archived entries can only be those of a clone.
+    if (node->origin_.was_mark_missing())
+      node->archive_witness_->handle_request(ArchiveRequest::kCompare);
   }
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
                           ReadCheckpointFileRequest::kMethod);
@@ -204,6 +206,7 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   update_high_water_mark(wal_->get_durable_sequence());
   if (log_repairer_) log_repairer_->poll(now.monotonic, get_replica());
   if (archive_witness_) {
+    archive_witness_->handle_request(get_replica().poll_archive_request());
     get_replica().set_archive_evidence(
         archive_witness_->poll(now.monotonic, final_log_id_, execution_->get_commit_position()));
   }

@@ -38,7 +38,9 @@ constexpr Duration kPeerStartTimeout = 3s;
 constexpr std::string_view kIdLossPlanFileName = "id-loss-plan";
 
 LossPlan parse_loss_plan(const json& request) {
-  return {View{request.at("view").get<uint64_t>()}, parse_lineage_fields(request)};
+  return {.view = View{request.at("view").get<uint64_t>()},
+          .lineage = parse_lineage_fields(request),
+          .incarnations = {request.value("incarnations", PerReplica<uint32_t>{})}};
 }
 
 class ReplicaService final : public NodeService {

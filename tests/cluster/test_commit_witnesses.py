@@ -134,8 +134,8 @@ def test_damaged_newest_object_does_not_hide_a_rollback(start_cluster, tmp_path)
     assert_service_stops(cluster, "the archive has a write at position")
 
 
-def test_only_a_reboot_makes_a_replica_consult_the_archive(start_cluster, tmp_path):
-    """Without one, the later entries can only be those of a clone that shares the archive."""
+def start_beside_archive_of_clone(start_cluster, tmp_path):
+    """The archive has later entries of the cluster's log_id, as a block-level clone writes them."""
     cluster = start_cluster(*SHAPE, f"--set=log.archive_dir={tmp_path / 'archive'}")
     commit_after_snapshot(cluster)
     wait_until(lambda: any(tmp_path.rglob(f"{4:020}-*.segment")))
@@ -149,6 +149,26 @@ def test_only_a_reboot_makes_a_replica_consult_the_archive(start_cluster, tmp_pa
     shutil.rmtree(tmp_path / "archive", ignore_errors=True)
     (tmp_path / "clone").rename(tmp_path / "archive")
     cluster.start()
+    return cluster
+
+
+def test_only_a_reboot_makes_a_replica_consult_the_archive(start_cluster, tmp_path):
+    """Without one, the later entries can only be those of a clone that shares the archive."""
+    cluster = start_beside_archive_of_clone(start_cluster, tmp_path)
     for number in range(5):
         wait_until(lambda: try_append(cluster, number))
+    assert not any("the archive has a write" in cluster.read_log(name) for name in VOTERS)
+
+
+def test_rolling_reboot_and_replaced_disk_ignore_the_archive_of_a_clone(start_cluster, tmp_path):
+    cluster = start_beside_archive_of_clone(start_cluster, tmp_path)
+    for name in VOTERS:
+        power_off_replicas(cluster, name, is_planned=True)
+        if name == VOTERS[-1]:
+            shutil.rmtree(cluster.get_data_directory(name))
+        cluster.start_node(name)
+        cluster.wait_until_ready()
+        wait_until(lambda: cluster.run_with_config("transfer-leader", "--to", name,
+                                                   check=False).returncode == 0)
+        assert try_append(cluster, name)
     assert not any("the archive has a write" in cluster.read_log(name) for name in VOTERS)

@@ -71,7 +71,8 @@ MessageSender& Host::create_gate(const ClusterDefinition& definition,
   return gate_.emplace(
       AgreementGate::Parameters{
           name_, "zone", index_ < kMaxReplicas, membership, list_cluster_settings(definition),
-          [](PeerId peer) { return fmt::format("host-{}", get_host_index(peer)); }, "",
+          [](PeerId peer) { return fmt::format("host-{}", get_host_index(peer)); },
+          fmt::format("{}-{}", name_, start_count_),
           [this](const MembershipReport& report) {
             if (!get_membership_follower()->handle_announcement(report))
               discovery_timer_.request_discovery(read_clock().monotonic);

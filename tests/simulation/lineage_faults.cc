@@ -156,6 +156,14 @@ void change_beside_absent_voters(Cluster& cluster, Workload& workload,
        absent.size() > count; absent.pop_back()) {
     std::swap(random.draw_element(absent), absent.back());
   }
+  std::optional<DiskImage> original;
+  if (random.draw_chance(0.5)) {
+    original = absent.front()->get_disk().copy_image();
+    absent.front()->wipe_disk();
+    absent.front()->start();
+    cluster.require("the replacement to be complete",
+                    world.limit_test_rate([&] { return membership_operator.is_settled(); }));
+  }
   for (ReplicaHost* voter : absent) voter->crash();
   workload.start();
   if (!membership_operator.propose_change(*plan_version_change(membership, membership.versions)))
@@ -174,6 +182,13 @@ void change_beside_absent_voters(Cluster& cluster, Workload& workload,
              get_generation(voter->get_status().view) > membership.get_generation();
     });
   });
+  if (!original || world.get_violation()) return;
+  workload.require_progress(20);
+  ReplicaHost& replaced = *absent.front();
+  replaced.restore_disk(*original);
+  replaced.start();
+  cluster.require("the disk of a replaced machine to recover",
+                  [&] { return replaced.get_status().state == ReplicaState::kRecovering; });
 }
 
 void replace_all_disks(Cluster& cluster, Workload& workload) {

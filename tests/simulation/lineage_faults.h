@@ -17,7 +17,8 @@ void renew_after_changes(Cluster& cluster, Workload& workload,
 // A majority of the voters lose their disks while a seal commits. One accept-loss must suffice.
 void accept_loss_during_change(Cluster& cluster, Workload& workload,
                                MembershipOperator& membership_operator);
-// A minority of the voters misses a change that keeps the voters. Their disks must stay complete.
+// A minority of the voters misses a change that keeps the voters. Their disks must stay complete,
+// and a disk that one of them had before must not.
 void change_beside_absent_voters(Cluster& cluster, Workload& workload,
                                  MembershipOperator& membership_operator);
 // Replaces each voter's disk in turn, and then restarts every node.

@@ -173,8 +173,10 @@ ViewChange::Progress ViewChange::poll_candidate() {
     if (!rebuild_->has_chosen_suffix) rebuild_.reset();
     if (!rebuild_ || !stage_suffix()) return Progress::kPending;
     // Without a reboot, no proxy may hold up a view change.
-    if (rebuild_->may_be_rolled_back &&
-        context_.log.get_last_staged_point().index < context_.proxy_commit.index) {
+    // After a seal, later commits belong to other generations.
+    if (const LogPoint last = context_.log.get_last_staged_point();
+        rebuild_->may_be_rolled_back && last.index < context_.proxy_commit.index &&
+        !seals_generation(last.key, context_.get_view())) {
       return Progress::kMissingCommit;
     }
     propose_renewal();

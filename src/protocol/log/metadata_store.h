@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "protocol/log/wal_records.h"
+#include "protocol/types/generation.h"
 #include "protocol/types/log_lineage.h"
 
 namespace cidrel {
@@ -154,12 +155,9 @@ class MetadataStore {
     CIDREL_ASSERT(!metadata_.is_complete(), "incarnation {}", get_incarnation());
     if (is_incarnation_superseded()) set_incarnation(highest_reported_incarnation_);
   }
-  // After an accepted loss, only an absent replica may remember this one's incarnations. So each
-  // epoch has its own range of them.
   void take_new_incarnation(uint64_t epoch) {
-    constexpr int kRangeBits = 20;
-    const auto range_start = static_cast<uint32_t>(epoch << kRangeBits);
-    set_incarnation(std::max({highest_reported_incarnation_, get_incarnation(), range_start}) + 1);
+    set_incarnation(std::max(std::max(highest_reported_incarnation_, get_incarnation()) + 1,
+                             get_first_incarnation(epoch)));
   }
 
   // Votes match only between replicas that agree on every incarnation, so a vote from before a disk

@@ -5,6 +5,19 @@
 #include "protocol/membership/replica_membership_selector.h"
 
 namespace cidrel {
+namespace {
+
+// Identifies the disk of `voter` that has `incarnation` in the generation of `membership`. With
+// incarnation 0, that is the disk of the seal. Never 0.
+uint64_t compute_disk_identity(const Membership& membership, const Member& voter,
+                               uint64_t incarnation) {
+  const EntryTokens& tokens = voter.tokens;
+  const uint64_t sealed_identity = tokens.disk_id != 0 ? tokens.disk_id : tokens.boot_id;
+  if (incarnation == 0 && sealed_identity != 0) return sealed_identity;
+  return compute_checksum(encode_values(membership.first_view, voter.slot, incarnation)) | 1;
+}
+
+}  // namespace
 
 bool holds_seal(const Membership& membership, const LogLineage& lineage, const ReplicaLog& log,
                 View commit_view) {
@@ -30,6 +43,28 @@ void rewind_view(RestoredReplica& replica) {
 EntryTokens get_entry_tokens(const Membership& membership, const Member& voter) {
   if (voter.tokens.disk_id != 0 || membership.seal.index == LogIndex{}) return voter.tokens;
   return {membership.seal.hash.low | 1, membership.seal.hash.high | 1};
+}
+
+void name_disks_of_absent_voters(const Membership& current, const IncarnationVector& incarnations,
+                                 Membership& next) {
+  for (Member& voter : next.voters) {
+    const std::optional<ReplicaIndex> index = current.find_voter_index(voter.name);
+    if (!index) {
+      if (voter.tokens.disk_id == 0) voter.tokens = {};
+      continue;
+    }
+    const Member& previous = current.voters[*index];
+    const uint64_t identity = compute_disk_identity(current, previous, incarnations.values[*index]);
+    if (voter.tokens.disk_id != 0 && voter.tokens != previous.tokens) continue;
+    voter.tokens =
+        identity == previous.tokens.disk_id ? previous.tokens : EntryTokens{.boot_id = identity};
+  }
+}
+
+bool is_disk_named(const Membership& current, const std::string& name, uint64_t incarnation,
+                   const Membership& next) {
+  const uint64_t identity = compute_disk_identity(current, *current.find_member(name), incarnation);
+  return next.find_member(name)->tokens == EntryTokens{.boot_id = identity};
 }
 
 MemberRole GenerationEntry::assume_role(const Parameters& parameters) {

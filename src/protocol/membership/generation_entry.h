@@ -54,5 +54,13 @@ bool holds_seal(const Membership& membership, const LogLineage& lineage, const R
 // Returns the tokens with which `voter` enters `membership`. Where it issued none, the seal's hash
 // stands in, so that the voter can take them over later.
 EntryTokens get_entry_tokens(const Membership& membership, const Member& voter);
+// For each voter of both generations that has issued no new tokens, names its newest disk in
+// `next`. The tokens of an earlier seal may be those of a disk that has been replaced since.
+void name_disks_of_absent_voters(const Membership& current, const IncarnationVector& incarnations,
+                                 Membership& next);
+// Whether `next` names the disk that has `incarnation` as the voter `name` of `current`. Only that
+// disk may take the seal's tokens over. Tokens that a disk has issued pass to no other.
+bool is_disk_named(const Membership& current, const std::string& name, uint64_t incarnation,
+                   const Membership& next);
 
 }  // namespace cidrel

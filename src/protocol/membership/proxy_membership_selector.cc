@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "base/logging.h"
 #include "protocol/membership/membership_relation.h"
 
 namespace cidrel {
@@ -54,6 +55,27 @@ bool ProxyMembershipSelector::handle_announcement(const MembershipReport& report
   return true;
 }
 
+// A majority that has yet to commit its stored seal also serves an earlier generation, briefly.
+void ProxyMembershipSelector::detect_rollback(const MembershipReport& current) {
+  constexpr uint32_t kMinReportCount = 3;
+  const bool serves_earlier_generation =
+      current.log.is_serving && current.membership.find_voter_index(current.log.name) &&
+      !is_forced(membership_) && !membership_.log_ids.empty() &&
+      current.log.lineage.id == membership_.log_ids.front() &&
+      current.membership.get_generation() < membership_.get_generation();
+  // The discovery may have begun before the proxy's last change.
+  const bool is_same_generation =
+      std::exchange(compared_view_, membership_.first_view) == membership_.first_view;
+  rollback_report_count_ =
+      serves_earlier_generation && is_same_generation ? rollback_report_count_ + 1 : 0;
+  if (rollback_report_count_ != kMinReportCount) return;
+  log_event(LogLevel::kError, "commits_lost",
+            "generation {} of log_id {:?} follows index {}, but {} serves generation {} of that "
+            "log, so the replicas were started from old disks",
+            membership_.get_generation(), format_log_id(current.log.lineage.id),
+            membership_.seal.index, current.log.name, current.membership.get_generation());
+}
+
 void ProxyMembershipSelector::handle_discovery(std::vector<MembershipReport> reports) {
   const bool is_ready = update_log_id();
   if (is_ready) discovered_log_id_ = log_id_;
@@ -66,6 +88,7 @@ void ProxyMembershipSelector::handle_discovery(std::vector<MembershipReport> rep
   });
   const MembershipReport* current = choose_current_report(reports);
   if (current == nullptr) return;
+  detect_rollback(*current);
   const Membership& membership = current->membership;
   const LogLineage& lineage = current->log.lineage;
   // The file does not tell the founders from the replicas that follow them.

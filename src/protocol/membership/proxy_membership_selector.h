@@ -34,6 +34,7 @@ class ProxyMembershipSelector final : public MembershipFollower {
   // Returns whether the proxy is ready.
   bool update_log_id();
   bool continues_log(const MembershipReport& report) const;
+  void detect_rollback(const MembershipReport& current);
   void record_log(const ReportedLog& log);
 
   const Membership& membership_;
@@ -44,6 +45,8 @@ class ProxyMembershipSelector final : public MembershipFollower {
   LogId log_id_;  // The newer of `selected_id_` and the ID of an adopted report.
   LogId discovered_log_id_;
   std::set<LogId> replaced_ids_;
+  View compared_view_;                  // The first of the generation at the previous discovery.
+  uint32_t rollback_report_count_ = 0;  // Of consecutive discoveries.
   bool has_discovered_ = false;
 };
 

@@ -1,8 +1,50 @@
 #include "protocol/recovery/commit_witnesses.h"
 
+#include <utility>
+
 #include "protocol/types/generation.h"
 
 namespace cidrel {
+
+ArchiveRequest CommitWitnesses::poll_archive_request() {
+  const ReplicaMask live_peers = context_.peers.select(
+      [&](const Peer& peer) { return peer.is_alive(context_.now.monotonic); });
+  const ReplicaMask confirmed_peers = live_peers & context_.peers.select([](const Peer& peer) {
+    return peer.heartbeat.disk_state == DiskState::kConfirmed;
+  });
+  const uint32_t majority = context_.quorums.get_majority();
+  const bool is_confirmed = context_.get_disk_state() == DiskState::kConfirmed;
+  has_taken_part_ |= is_confirmed && context_.state != ReplicaState::kRestarting;
+  if (!has_taken_part_) {
+    const ReplicaMask serving_peers = confirmed_peers & context_.peers.select([](const Peer& peer) {
+      return peer.heartbeat.state == ReplicaState::kNormal;
+    });
+    if (count_replicas(serving_peers) >= majority) {
+      lacks_confirmed_majority_ = false;
+      return ArchiveRequest::kDismiss;
+    }
+  }
+  const bool lacked_confirmed_majority = std::exchange(
+      lacks_confirmed_majority_,
+      count_replicas(confirmed_peers) + (is_confirmed ? 1 : 0) < majority &&
+          (context_.find_unconfirmed_replicas() & (live_peers | get_mask(context_.self))) != 0);
+  return has_peer_begun_recovery() || (lacks_confirmed_majority_ && !lacked_confirmed_majority)
+             ? ArchiveRequest::kCompare
+             : ArchiveRequest::kNone;
+}
+
+// A running peer gives up its log once it has found evidence of a rollback.
+bool CommitWitnesses::has_peer_begun_recovery() {
+  bool has_begun = false;
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+    const Peer& peer = context_.peers[replica];
+    uint64_t& nonce = participant_nonces_[replica];
+    if (peer.is_participating()) nonce = peer.heartbeat.boot_nonce;
+    if (peer.heartbeat.state == ReplicaState::kRecovering && nonce != 0)
+      has_begun |= std::exchange(nonce, 0) == peer.heartbeat.boot_nonce;
+  });
+  return has_begun;
+}
 
 void CommitWitnesses::record_learner_commit(MemberSlot learner, const LearnerCommit& commit) {
   LearnerEvidence& evidence = learners_.at(learner);

@@ -12,10 +12,16 @@ namespace cidrel {
 // What the archive says about the log `log_id`.
 struct ArchiveEvidence {
   LogId log_id;
-  bool is_awaited = false;  // The archive may still answer before the restart ends.
+  bool is_awaited = false;  // The archive may still answer in time.
   // Its last position, until this replica's entry there has been found equal. Otherwise 0.
   Position unmatched_position;
   bool has_other_entry = false;  // At `unmatched_position`.
+};
+
+enum class ArchiveRequest : uint8_t {
+  kNone,
+  kCompare,  // More disks may have been rolled back than the protocol tolerates.
+  kDismiss,  // This replica rejoins a serving majority, whose members have made that decision.
 };
 
 // Compares a leader's log with what a learner or the archive knows to be committed under the same
@@ -27,6 +33,8 @@ class CommitWitnesses {
 
   void set_archive_evidence(const ArchiveEvidence& evidence) { archive_ = evidence; }
   bool is_archive_awaited() const { return archive_.is_awaited; }
+  // For a voter. Returns each kCompare once.
+  ArchiveRequest poll_archive_request();
   void record_learner_commit(MemberSlot learner, const LearnerCommit& commit);
   // The following calls are for the leader. Call reset_role() when its role ends.
   // Call it at the start of the role, and after record_learner_commit().
@@ -35,7 +43,7 @@ class CommitWitnesses {
   std::optional<std::string> find_missing_commit();
   // Whether the log may lack one. The leader must then send no result, and complete no recovery.
   bool is_log_disputed() const {
-    return learner_conflict_ ||
+    return learner_conflict_ || archive_.is_awaited ||
            (archive_.log_id == context_.get_log_id() && archive_.unmatched_position != Position());
   }
   void reset_role();
@@ -54,11 +62,16 @@ class CommitWitnesses {
     std::shared_ptr<bool> has_other_stored_entry;
   };
 
+  bool has_peer_begun_recovery();
   bool contradicts_log(LearnerEvidence& evidence) const;
   bool has_led_since(MonotonicTime time) const;
 
   const ReplicaContext& context_;
   ArchiveEvidence archive_;
+  bool lacks_confirmed_majority_ = false;  // While some disk is unconfirmed.
+  bool has_taken_part_ = false;            // With a confirmed disk.
+  // The boot nonce of each peer's process that has taken part and has yet to begin a recovery.
+  std::array<uint64_t, kMaxReplicas> participant_nonces_{};
   // Followers keep them too, or a successor could let the previous leader recover at once.
   std::array<LearnerEvidence, kMaxMembers> learners_{};
   std::optional<Observation> learner_conflict_;     // With the learner's commit point.

@@ -168,7 +168,12 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
     plan.commit_point = std::max(plan.commit_point, statuses[replica]->commit_point);
   });
   for (const ReplicaIndex replica : reachable) {
-    plan.lineage.add_replaced_log(statuses[replica]->lineage.id);
+    const ReplicaStatus& status = *statuses[replica];
+    plan.lineage.add_replaced_log(status.lineage.id);
+    plan.incarnations.values[replica] =
+        status.state == ReplicaState::kRecovering || is_copied_disk(status.disk_state)
+            ? get_first_incarnation(get_epoch(plan.view))
+            : static_cast<uint32_t>(status.incarnation);
   }
   for (const ReplicaIndex replica : reachable) {
     for (const LogId id : statuses[replica]->lineage.replaced_ids)

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "base/result.h"
 #include "protocol/log/log_page.h"
+#include "protocol/types/quorum.h"
 #include "protocol/types/replica_status.h"
 
 namespace cidrel {
@@ -15,6 +16,8 @@ struct LossPlan {
   View view;  // The first of a new epoch. Its leader has the best remaining log.
   LogLineage lineage;
   LogIndex commit_point;  // The entries of that log through this index are known to be committed.
+  // Whoever joins the log must know these, or the disk of a replaced machine could vote beside it.
+  IncarnationVector incarnations;
   // For the leader: entries that follow its log, from another member's GapSuffix.
   std::vector<LogPage> gap_pages;
 };

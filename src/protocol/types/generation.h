@@ -29,4 +29,11 @@ constexpr bool seals_generation(const OrderKey& key, View view) {
          key.view.value >> kGenerationShift == view.value >> kGenerationShift;
 }
 
+// After an accepted loss, only an absent replica may remember another's incarnations. So each epoch
+// has its own range of them.
+constexpr uint32_t get_first_incarnation(uint64_t epoch) {
+  constexpr int kRangeBits = 20;
+  return static_cast<uint32_t>(epoch << kRangeBits) + 1;
+}
+
 }  // namespace cidrel

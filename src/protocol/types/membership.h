@@ -30,8 +30,10 @@ inline constexpr uint32_t kFirstFoundingClusterVersion = 2;
 // in a seal, the replica has not acted in the seal's successor. 0 matches nothing.
 struct EntryTokens {
   uint64_t disk_id = 0;  // Ends when the directory is found empty, damaged, old or copied.
-  uint64_t boot_id = 0;  // Also ends with a reboot.
+  // Also ends with a reboot. Without `disk_id`, see name_disks_of_absent_voters().
+  uint64_t boot_id = 0;
   CIDREL_FIELDS(disk_id, boot_id)
+  bool operator==(const EntryTokens&) const = default;
 };
 
 struct Member {

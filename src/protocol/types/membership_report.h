@@ -22,6 +22,10 @@ struct ReportedLog {
 struct MembershipReport {
   Membership membership;
   ReportedLog log;
+  // The sender has yet to show that it gets this node's messages. It may be a clone at an address
+  // that this node lacks.
+  bool is_unsolicited = false;
+  bool is_from_proxy = false;  // No member may then adopt the Membership.
 };
 
 // `encoded_log` may be empty or malformed. A later release may append fields to it.
@@ -41,7 +45,8 @@ class MembershipFollower {
 
   // The caller sets the name.
   virtual ReportedLog describe_log() = 0;
-  // Gets a member's Membership that supersedes this node's. Returns false to ask for a discovery.
+  // Gets another node's Membership that supersedes this node's. Returns false to ask for a
+  // discovery.
   virtual bool handle_announcement(const MembershipReport& report) = 0;
   // Gets the answers of the replicas at the addresses that this node has. For a replica, they
   // include its own report from the start of the discovery.

@@ -22,7 +22,7 @@ struct TestNode : MessageSender {
               [](PeerId) { return "127.0.0.1:1"; },
               "",
               [this](const MembershipReport& offer) {
-                offered_versions.push_back(offer.membership.versions);
+                if (!offer.is_from_proxy) offered_versions.push_back(offer.membership.versions);
               }},
              *this) {}
   void send(PeerId, ByteView message) override { sent_messages.emplace_back(message); }

@@ -1,0 +1,56 @@
+// A block-level clone has the cluster's LogId, and may reach a member whose address it has kept.
+
+#include "config/cluster_settings.h"
+#include "protocol/membership/membership_change.h"
+#include "simulation/scenarios/membership_scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+// It sends under the slot of replica 0, and receives nothing.
+class CloneScenario : public MembershipScenario, private MessageSender {
+ protected:
+  void announce_from_clone(const Membership& membership) {
+    const ReplicaStatus status = get_replica(0).get_status();
+    AgreementGate gate({"r0", "zone", true, membership,
+                        list_cluster_settings(
+                            {.state_machine = &ledger_, .durability = options_.replica.durability}),
+                        [](PeerId) { return "clone"; }, "clone", [](const MembershipReport&) {},
+                        [&] {
+                          return ReportedLog{.lineage = status.lineage,
+                                             .view = membership.first_view,
+                                             .is_serving = true};
+                        }},
+                       *this);
+    gate.probe_member(3, world_.get_time());
+  }
+
+ private:
+  void send(PeerId destination, ByteView message) override {
+    get_network().send(PeerId{0}, destination, message);
+  }
+  void multicast(ReplicaMask, ByteView) override {}
+
+  Ledger ledger_;
+};
+INSTANTIATE_TEST_SUITE_P(, CloneScenario, testing::Values(1, 2), testing::PrintToStringParamName());
+
+TEST_P(CloneScenario, SealOfACloneMovesNoMember) {
+  start_with_learners(1);
+  world_.run_for(1s);
+  const Membership current = cluster_->get_membership();
+  const ReplicaStatus status = get_replica(0).get_status();
+  Membership cloned = *plan_version_change(current, current.versions);
+  cloned.log_ids = {status.lineage.id};
+  cloned.seal = {.index = status.last_index + 1000};
+  cloned.seal.key.view = status.view + 1;
+  for (int count = 0; count < 20; ++count) {
+    announce_from_clone(cloned);
+    commit_credits(0, "account", 1);
+    world_.run_for(100ms);
+    ASSERT_TRUE(cluster_->get_membership().is_same_generation(current));
+  }
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
