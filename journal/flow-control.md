@@ -99,6 +99,38 @@ distance. Seconds for a pipeline of 300 writes after 5 s of them, one run each:
 
 The last row is a cost of the design: such a loss cannot be told from a congested link, so the window falls to one datagram.
 
+## Refusing only an overload
+
+Testers got light loads refused by delay, jitter, loss and slow flushes, and a single import by its own pace. Two things
+were wrong: the controller reduced its window for causes that no window affects, and it refused every late backlog, also
+one that the clients themselves bound.
+
+"No rule needs evidence of what the clients do" did not hold. One importer and one multiplexed connection of a retry storm
+have the same queue. They differ only in the retries, or in their number. So an overload now also needs one of these:
+
+- Over an eighth of the writes repeat a write that has committed since the backlog began. Unlike the earlier limiter's
+  evidence, that includes retries in full pipelines, and excludes an import that is run again.
+- Sixteen connections lengthen late pipelines, and backpressure has not paused them. That covers reads.
+
+Refusals hide both, so they stop after 2 s without either, and one late sample with them restores the overload.
+
+Fifty simulated runs of 12 s combined ten faults with five loads: 3 and 30 multiplexed connections, with small and 1 KB
+writes, 200 request-reply connections, and four bulk clients. The changes accumulate:
+
+| Change | Runs with an error | Errors |
+|---|---|---|
+| None | 23 | 86,891 |
+| The evidence; no overload during a reduction | 11 | 24,728 |
+| A reordering window; a first loss without a queue counts half a datagram; a stall never lowers the target; a reduction ends after 1.5 s; the window doubles unless saturated | 4 | 369 |
+| Reply bytes count; paused pipelines restart their timeouts; a large batch may be lost twice | 1 | 658 |
+| A first loss with a queue counts two datagrams | 0 | 0 |
+
+- "No overload during a reduction" let the storm of `RetriesOfReadsDoNotProlongAnOverload` last: with flushes of 40 ms, one
+  reduction followed another. A reduction that has halved the latency now proves a queue.
+- Counting reply bytes let one result that never arrived fill the window. After five losses, another batch may pass it.
+- Not shed: a storm of reads alone, on fewer than 16 connections of a proxy or in full pipelines. Backpressure bounds it.
+- Refused although they would obey: 16 or more imports at one proxy that exceed the capacity for 400 ms before they are paused.
+
 ## On real processes
 
 Single runs on one machine whose 32 cores had a load average of 60 to 130, so they show recovery and not speed.

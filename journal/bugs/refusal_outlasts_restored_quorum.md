@@ -5,5 +5,5 @@
   `OVERLOADED` during the failover.
 - **Cause:** No commit resets `refusal_start_time_` and `refusal_end_time_` of `Batcher::refuse_without_quorum`. The
   simulator's `Cluster::read_log` retries only `TIMEOUT`, so seed 201675 reported the refusal.
-- **Open:** No fix has been tried.
-- **Test:** The expected failure `KnownIssueFailoverJustAfterAnOutageRefusesCommands`.
+- **Fix:** A commit ends the period of refusals.
+- **Test:** `FailoverJustAfterAnOutageRefusesNoCommand`.

@@ -64,13 +64,24 @@ CommandSpec declare_write(Opcode opcode, std::string_view name, std::string_view
   return spec;
 }
 
-// The reply has at most `element_count` elements, with `string_bytes` in their strings.
+// For a reply with `element_count` elements, and `string_bytes` in their strings.
+constexpr size_t compute_reply_bytes(size_t element_count, size_t string_bytes = 0) {
+  return element_count * kMaxEncodedIntegerBytes + string_bytes;
+}
+
+constexpr size_t compute_balances_reply_bytes(size_t account_count) {
+  return compute_reply_bytes(3 + 3 * account_count);
+}
+
+constexpr size_t compute_due_holds_reply_bytes(size_t hold_count) {
+  return compute_reply_bytes(3 + hold_count, hold_count * kMaxRequestIdBytes);
+}
+
 CommandSpec declare_read(Opcode opcode, std::string_view name, std::string_view summary,
-                         std::vector<ArgumentSpec> arguments, size_t element_count,
-                         size_t string_bytes = 0) {
+                         std::vector<ArgumentSpec> arguments, size_t max_reply_bytes) {
   CommandSpec spec = declare_command(opcode, name, std::move(arguments));
   spec.summary = summary;
-  spec.max_reply_bytes = element_count * kMaxEncodedIntegerBytes + string_bytes;
+  spec.max_reply_bytes = max_reply_bytes;
   return spec;
 }
 
@@ -126,24 +137,34 @@ std::vector<CommandSpec> Ledger::list_commands() const {
       declare_write(kExpire, "LEDGER.EXPIRE", "Releases each listed hold that is due at a tick.",
                     {kTick, declare_list(kHoldId, kMaxExpiredHolds)}),
       declare_read(kBalance, "LEDGER.BALANCE", "Returns an account's balance and held amount.",
-                   {kAccount}, 4),
+                   {kAccount}, compute_reply_bytes(4)),
       declare_read(kGetHold, "LEDGER.GETHOLD",
-                   "Returns the account and the amount of an open hold.", {kHoldId}, 4,
-                   kMaxAccountNameBytes),
+                   "Returns the account and the amount of an open hold.", {kHoldId}, compute_reply_bytes(4, kMaxAccountNameBytes)),
       declare_read(kGetAccount, "LEDGER.GETACCOUNT", "Returns an account's amounts and attributes.",
-                   {kAccount}, 7, Account::kMaxCurrencyBytes),
+                   {kAccount}, compute_reply_bytes(7, Account::kMaxCurrencyBytes)),
       declare_read(kBalances, "LEDGER.BALANCES",
                    "Returns the balances and held amounts of several accounts at one position.",
-                   {declare_list(kAccount, kMaxListedValues)}, 3 + 3 * kMaxListedValues),
+                   {declare_list(kAccount, kMaxListedValues)}, compute_balances_reply_bytes(kMaxListedValues)),
       declare_read(kGetCounter, "LEDGER.GETCOUNTER", "Returns a counter's window and total.",
-                   {kCounter}, 4),
+                   {kCounter}, compute_reply_bytes(4)),
       declare_read(kDueHolds, "LEDGER.DUEHOLDS",
                    "Returns the IDs of the first holds that are due at a tick.",
                    {kTick, {"count", ArgumentType::kInteger, 1, kMaxListedValues}},
-                   3 + kMaxListedValues, kMaxListedValues * kMaxRequestIdBytes),
+                   compute_due_holds_reply_bytes(kMaxListedValues)),
   };
   commands.push_back(declare_transaction(commands));
   return commands;
+}
+
+size_t Ledger::compute_max_reply_bytes(const ParsedCommand& command) const {
+  switch (command.spec->opcode) {
+    case ledger::kBalances:
+      return ledger::compute_balances_reply_bytes(command.arguments[0].integer);
+    case ledger::kDueHolds:
+      return ledger::compute_due_holds_reply_bytes(command.arguments[1].integer);
+    default:
+      return command.spec->max_reply_bytes;
+  }
 }
 
 Status Ledger::validate_command(const ParsedCommand& command) const {

@@ -28,6 +28,7 @@ class Ledger : public StateMachine {
   std::optional<uint64_t> compute_code_checksum() const override;
   bool is_extension_write(const CommandSpec& spec) const override;
   Status validate_command(const ParsedCommand& command) const override;
+  size_t compute_max_reply_bytes(const ParsedCommand& command) const override;
   void prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetcher) const override;
   void append_linked_keys(ByteView pinned_value, uint8_t key_offset,
                           std::vector<ByteView>& keys) const override;

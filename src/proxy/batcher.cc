@@ -24,9 +24,13 @@ constexpr Duration kDeferralSpacing = 50us;
 constexpr Duration kMaxDeferralDelay = 500ms;
 
 // A proxy without a quorum refuses new commands once an earlier one has waited for this fraction of
-// the request timeout. It continues until none has arrived for kRefusalPeriod.
+// the request timeout. It continues until a batch commits, or none has arrived for kRefusalPeriod.
 constexpr int kQuorumWaitDivisor = 5;
 constexpr Duration kRefusalPeriod = 500ms;
+
+// A reply restarts the timeouts of a paused pipeline once this fraction of them has passed.
+constexpr int kRestartDivisor = 4;
+constexpr uint32_t kReplyDecayDivisor = 8;
 
 constexpr std::string_view kUnknownOutcome =
     "the outcome is unknown, so retry with the same request ID";
@@ -60,7 +64,9 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
       last_stream_id_(first_stream_id),
       // Every release admits the same commands. has_capacity_for() makes room for later attributes.
       empty_batch_({.program = kBuiltinProgram + 1}),
-      builder_(attributes_) {}
+      builder_(attributes_) {
+  recent_reply_bytes_.fill(kMaxResultBytes);
+}
 
 void Batcher::set_logged_program(ProgramFingerprint program) {
   attributes_.program = program;
@@ -104,12 +110,17 @@ void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   Connection& connection = *request.connection;
   request.stream_sequence = connection.stream.next_sequence++;
   connection.stream.record_arrival(connection.request_count > 1);
-  if (connection.request_count > connection.peak_request_count) {
+  if (connection.request_count == 1) {
+    connection.peak_request_count = 1;
+    connection.is_open_loop = false;
+  } else if (connection.request_count > connection.peak_request_count) {
     connection.peak_request_count = connection.request_count;
     connection.is_open_loop |=
         now - connection.requests.front().arrival_time > 2 * flow_.get_target_delay();
   }
-  if (!connections_.accepts_command(connection)) connection.peak_request_count = UINT32_MAX;
+  if (!connections_.accepts_command(connection)) {
+    connection.peak_request_count = Connection::kPausedCount;
+  }
   connection.queued_requests.push_back(request);
   update_readiness(connection);
 }
@@ -177,16 +188,17 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   auto& connections = is_resubmission ? resubmitting_connections_ : ready_connections_;
   if (connections.empty()) return false;
   builder_.clear();
+  read_reply_bytes_ = 0;
   header_ = {.kind = submitter.has_space() ? BatchKind::kNormal : BatchKind::kLookupOnly,
              .known_position = submitter.get_known_position(),
              .wall_time_us = now.local.time_since_epoch() / 1us};
   trailer_ = {.known_index = submitter.get_commit_point()};
   RequestQueue requests;
   const size_t target_bytes = flow_.get_target_batch_bytes();
-  const size_t end_size = builder_.get_payload_size() + target_bytes;
+  const size_t end_size = get_batch_size() + target_bytes;
   const size_t byte_quota =
       std::max(std::min(kMinByteQuota, target_bytes), target_bytes / ready_count_);
-  while (!connections.empty() && builder_.get_payload_size() < end_size) {
+  while (!connections.empty() && get_batch_size() < end_size) {
     if (!take_requests(connections.front(), byte_quota, is_resubmission, requests)) break;
   }
   if (requests.empty()) return false;
@@ -196,19 +208,20 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   flow_.record_submission(!connections.empty(),
                           awaited == batches_.end() ? 0ns : now_ - awaited->submit_time);
   builder_.add_trailer(trailer_);
-  const size_t payload_bytes = builder_.get_payload_size();
+  const size_t size = get_batch_size();
   if (header_.kind == BatchKind::kLookupOnly) CIDREL_PROBE("proxy.lookup_only_batch");
-  const uint64_t sequence = submitter.submit(now, builder_.finish(header_));
+  const uint64_t sequence = submitter.submit(now, builder_.finish(header_), read_reply_bytes_);
   CIDREL_ASSERT(batches_.empty() || batches_.back().sequence < sequence);
   for (Request& request : requests) request.batch_sequence = sequence;
   batches_.push_back({sequence, now_, header_.kind, header_.known_position, trailer_.known_index,
-                      builder_.get_command_count(), payload_bytes,
+                      builder_.get_command_count(), size,
                       submitter.get_load().pending_bytes, std::move(requests)});
   return true;
 }
 
 bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_resubmission,
                             RequestQueue& requests) {
+  record_open_loop_wait(connection);
   refuse_delayed_requests(connection);
   if (!connection.ready_hook.is_linked()) return true;
   RequestQueue& queue = connection.queued_requests;
@@ -221,15 +234,17 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
   if (!joinable_requests_.empty() && join_equal_request(connection)) return true;
   if (!has_capacity_for(queue.front())) return false;
 
-  const size_t end_size = builder_.get_payload_size() + byte_quota;
+  const size_t end_size = get_batch_size() + byte_quota;
   const bool is_segment = begin_segment(connection);
+  // A retry can make execution skip the segments behind it, which then commit again.
   const bool accepts_dependents = is_segment && header_.kind == BatchKind::kNormal &&
-                                  !connection.stream.needs_new_id() && !flow_.is_overloaded();
+                                  !connection.stream.needs_new_id() &&
+                                  !(flow_.is_overloaded() && flow_.has_retries());
   bool has_capacity = true;
   const uint64_t first_sequence = queue.front().stream_sequence;
   for (uint64_t sequence = first_sequence;
        !queue.empty() && queue.front().stream_sequence == sequence &&
-       queue.front().was_requeued == is_resubmission && builder_.get_payload_size() < end_size;
+       queue.front().was_requeued == is_resubmission && get_batch_size() < end_size;
        ++sequence) {
     Request& request = queue.front();
     // The check of the first request included the segment's header.
@@ -244,6 +259,10 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
       builder_.add_command(*request.spec, kExtensionMarker + request.bytes);
     } else {
       builder_.add_command(*request.spec, request.bytes);
+    }
+    if (!request.spec->is_write()) {
+      read_reply_bytes_ +=
+          std::min(request.max_result_bytes, recent_reply_bytes_[request.spec->opcode]);
     }
     if (request.spec->has_request_id() && !request.is_new_id) builder_.mark_deferrable();
     connection.stream.submitted_end_sequence = sequence + 1;
@@ -282,6 +301,14 @@ Duration Batcher::compute_queue_delay(const Request& request) const {
       connection.submitted_count > 0 ? 0ns : std::clamp(end_time - connection.ready_time, 0ns, age);
   return connection.is_open_loop ? std::max(turn_delay, age - flow_.get_max_commit_latency())
                                  : turn_delay;
+}
+
+// A client that backpressure has paused no longer adds to the backlog.
+void Batcher::record_open_loop_wait(Connection& connection) {
+  if (connection.is_open_loop && connection.peak_request_count != Connection::kPausedCount &&
+      compute_queue_delay(connection.queued_requests.front()) > flow_.get_target_delay()) {
+    flow_.record_open_loop_wait(connection.open_loop_wait_time);
+  }
 }
 
 void Batcher::refuse_delayed_requests(Connection& connection) {
@@ -376,12 +403,13 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
   Batch* batch = find_batch(sequence);
   if (batch == nullptr || batch->requests.empty()) return;
   last_committed_sequence_ = std::max(last_committed_sequence_, sequence);
+  refusal_end_time_ = {};
   commit_counts_[static_cast<size_t>(path)] += batch->command_count + batch->joined_count;
   commit_latency_.record(now_ - batch->submit_time, batch->command_count);
-  if (batch->was_lost) {
-    flow_.record_resent_commit(now_, batch->payload_bytes);
+  if (batch->loss_count > 0) {
+    flow_.record_resent_commit(now_, batch->size);
   } else {
-    flow_.record_commit(now_, batch->submit_time, batch->payload_bytes, batch->pending_bytes);
+    flow_.record_commit(now_, batch->submit_time, batch->size, batch->pending_bytes);
   }
 
   const std::optional<BatchOutcome> outcome = decode_batch_results(results, encoded_replies_);
@@ -404,7 +432,9 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
     if (is_executed) {
       tracer_.record_commit(commands_, request.bytes,
                             {0, request.arrival_time, batch->submit_time, now_});
-      answer_request(request, encoded_replies_[request.batch_index]);
+      Connection* connection = request.connection;
+      answer_request(request, encoded_replies_[request.batch_index], *batch);
+      if (connection != nullptr) restart_queued_timeouts(*connection);
     } else if (outcome == BatchOutcome::kMalformed) {
       connections_.fail_request(
           request, "ERR",
@@ -426,8 +456,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
 void Batcher::handle_loss(uint64_t sequence, MonotonicTime send_time) {
   Batch* batch = find_batch(sequence);
   if (batch == nullptr) return;
-  batch->was_lost = true;
-  flow_.record_loss(now_, send_time, batch->payload_bytes);
+  flow_.record_loss(now_, send_time, batch->size, ++batch->loss_count);
 }
 
 void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& batch) {
@@ -465,13 +494,36 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
   update_readiness(connection);
 }
 
-void Batcher::answer_request(Request& request, ByteView encoded_reply) {
+// The client of a paused connection cannot tell the proxy's queue from that of its socket, where no
+// timeout runs. So its pipeline is served however slowly it advances.
+void Batcher::restart_queued_timeouts(Connection& connection) {
+  if (connection.peak_request_count != Connection::kPausedCount ||
+      connection.queued_requests.empty() ||
+      now_ - connection.queued_requests.front().arrival_time < request_timeout_ / kRestartDivisor) {
+    return;
+  }
+  for (Request& request : connection.queued_requests) {
+    request.arrival_time = now_;
+    request.timeout_hook.unlink();
+    unanswered_requests_.push_back(request);
+  }
+}
+
+void Batcher::record_reply(const Request& request, size_t reply_bytes, const Batch& batch) {
+  if (request.spec->is_write()) return flow_.record_write(reply_.position, batch.known_position);
+  uint32_t& recent_bytes = recent_reply_bytes_[request.spec->opcode];
+  recent_bytes =
+      std::max(static_cast<uint32_t>(reply_bytes), recent_bytes - recent_bytes / kReplyDecayDivisor);
+}
+
+void Batcher::answer_request(Request& request, ByteView encoded_reply, const Batch& batch) {
   request_latency_.record(now_ - request.arrival_time);
   if (!decode_reply(encoded_reply, commands_.get_status_names(), reply_)) {
     return connections_.fail_request(
         request, "TIMEOUT",
         fmt::format("this proxy cannot decode the leader's reply; {}", kUnknownOutcome));
   }
+  record_reply(request, encoded_reply.size(), batch);
   // In a batch group, the delayed copy is classified against a later window, where its request ID
   // may no longer collide. NOSPACE would promise that the attempt has no effect.
   if (request.may_execute_later && reply_.error.starts_with("NOSPACE")) {

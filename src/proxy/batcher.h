@@ -75,11 +75,11 @@ class Batcher : private CommitListener {
     Position known_position;
     LogIndex known_index;
     size_t command_count = 0;
-    size_t payload_bytes = 0;
+    size_t size = 0;  // Of its payload, or of the expected replies to its reads if that is more.
     uint64_t pending_bytes = 0;  // Of all batches, just after its submission.
     RequestQueue requests;       // Those that have not timed out.
     size_t joined_count = 0;     // Requests that share the command of another.
-    bool was_lost = false;
+    int loss_count = 0;
   };
 
   struct BackoffOrder {
@@ -91,15 +91,21 @@ class Batcher : private CommitListener {
   void handle_commit(uint64_t sequence, ByteView results, CommitPath path) override;
   void handle_loss(uint64_t sequence, MonotonicTime send_time) override;
   uint64_t get_window_bytes() const override { return flow_.get_window_bytes(); }
-  void answer_request(Request& request, ByteView encoded_reply);
+  void answer_request(Request& request, ByteView encoded_reply, const Batch& batch);
+  // Learns from `reply_`.
+  void record_reply(const Request& request, size_t reply_bytes, const Batch& batch);
+  void restart_queued_timeouts(Connection& connection);
   void requeue_request(Request& request, Deferral deferral, const Batch& batch);
 
   bool submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission);
+  // Of the batch being built. See Batch::size.
+  size_t get_batch_size() const { return std::max(builder_.get_payload_size(), read_reply_bytes_); }
   // Returns false if the batch is full.
   bool take_requests(Connection& connection, size_t byte_quota, bool is_resubmission,
                      RequestQueue& requests);
   // The time that counts toward the refusal of a queued request, whose connection is ready.
   Duration compute_queue_delay(const Request& request) const;
+  void record_open_loop_wait(Connection& connection);
   void refuse_delayed_requests(Connection& connection);
   // Makes the writes of overdue batches joinable.
   void index_overdue_batches();
@@ -157,6 +163,9 @@ class Batcher : private CommitListener {
   BatchTrailer trailer_;
   BatchBuilder builder_;
   std::bitset<256> marked_opcodes_;  // Their commands get kExtensionMarker.
+  size_t read_reply_bytes_ = 0;  // Expected for the batch being built.
+  // For each opcode of a read, a decaying maximum of the sizes of its replies.
+  std::array<uint32_t, 256> recent_reply_bytes_{};
   std::vector<ByteView> encoded_replies_;
   DecodedReply reply_;
 

@@ -159,10 +159,23 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
     return status;
   }
   request.spec = &spec;
+  request.max_result_bytes = static_cast<uint32_t>(compute_max_result_bytes(spec, request.bytes));
   connections_.add_request(connection, request,
-                           std::max(request.bytes.size(), get_max_result_bytes(spec)));
+                           std::max<size_t>(request.bytes.size(), request.max_result_bytes));
   batcher_.enqueue_request(now, request);
   return {};
+}
+
+size_t CommandDispatcher::compute_max_result_bytes(const CommandSpec& spec,
+                                                   ByteView canonical) const {
+  const size_t declared_bytes = get_max_result_bytes(spec);
+  // A smaller bound is not worth decoding the command.
+  if (spec.max_reply_bytes <= kMaxWriteReplyBytes || spec.opcode < kFirstApplicationOpcode)
+    return declared_bytes;
+  ParsedCommand command;
+  CIDREL_ASSERT(commands_.decode_command(canonical, command));
+  const size_t reply_bytes = commands_.get_state_machine().compute_max_reply_bytes(command);
+  return declared_bytes - spec.max_reply_bytes + std::min(reply_bytes, spec.max_reply_bytes);
 }
 
 bool CommandDispatcher::check_execution_version(ByteView canonical, RespWriter& writer) const {

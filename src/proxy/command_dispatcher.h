@@ -35,6 +35,7 @@ class CommandDispatcher {
   // Returns false, after writing an error, if `canonical` needs a newer execution version.
   bool check_execution_version(ByteView canonical, RespWriter& writer) const;
   // A command that does not fit an empty batch would block the queue until its timeout.
+  size_t compute_max_result_bytes(const CommandSpec& spec, ByteView canonical) const;
   Status check_batch_capacity(const CommandSpec& spec, size_t command_bytes) const;
   // Returns false, after writing NOPERM, unless the user may use every option and operation of
   // `canonical`.

@@ -53,6 +53,7 @@ struct Request {
   bool had_earlier_window = false;
   bool is_joinable = false;  // It is in Batcher::joinable_requests_.
   uint32_t charged_bytes = 0;
+  uint32_t max_result_bytes = 0;
   uint32_t batch_index = 0;
   uint64_t batch_sequence = 0;
   uint64_t stream_sequence = 0;
@@ -115,10 +116,13 @@ struct Connection {
   uint32_t request_count = 0;
   uint32_t submitted_count = 0;
   ConnectionStream stream;
-  // The highest `request_count` so far, or UINT32_MAX once backpressure has paused the connection.
+  // The highest `request_count` since it was 0, or kPausedCount once backpressure has paused the
+  // connection.
+  static constexpr uint32_t kPausedCount = UINT32_MAX;
   uint32_t peak_request_count = 0;
-  // Its pipeline has grown while its replies were late, so the client does not limit its own load.
+  // Its current pipeline has grown while its replies were late.
   bool is_open_loop = false;
+  MonotonicTime open_loop_wait_time;  // See FlowController::record_open_loop_wait().
   MonotonicTime ready_time;  // When `ready_hook` was linked, or a command last committed.
   size_t request_bytes = 0;
 

@@ -22,12 +22,25 @@ constexpr int kOverloadSampleCount = 4;
 constexpr uint64_t kMinShrinkageDivisor = 32;
 // An overload ends this long after the last refusal, when the refused clients have retried.
 constexpr Duration kOverloadExpiry = 500ms;
+// Refusals hide the signs of an open loop, and clients that retry them at once would renew them for
+// good. So they stop this long after the last sign, and a real overload then shows again.
+constexpr Duration kMaxUnverifiedOverload = 2s;
+constexpr Duration kProbeDuration = 1s;
+constexpr Duration kClientSampleDuration = 500ms;
+// Retries multiply the load once they exceed this fraction of the writes.
+constexpr uint64_t kRetryShareDivisor = 8;
+// Fewer connections may be imports, whose pipelines grow only until backpressure pauses them.
+constexpr uint64_t kMinOpenLoopConnectionCount = 16;
 
 // A proxy with commands probes the replicas this often, so a longer pause is a stall of its thread.
 constexpr Duration kMaxUpdateInterval = 10ms;
 
 constexpr uint64_t kDatagramPayloadBytes = 1 << 10;
 constexpr uint64_t kMaxBatchBytes = 128 << 10;
+// At a loss rate of 5%, the second copy of a larger batch often lacks a fragment too.
+constexpr uint64_t kLargeBatchBytes = 16 << 10;
+constexpr int kStuckBatchLossCount = 5;
+constexpr Duration kStuckBatchExpiry = 250ms;
 constexpr uint64_t kBatchesPerWindow = 4;
 // A long path needs large batches, and its jitter looks like loss. So the window has a minimum that
 // grows with the round trip, beyond one that the queue of a switch can explain.
@@ -37,6 +50,11 @@ constexpr Duration kRoundTripPerMinWindowByte = 250ns;
 constexpr uint64_t kWindowIncrementBytes = 4 << 10;
 // A latency that outlasts this many reductions is that of the proxy's own link or processor.
 constexpr int kMaxReductionCount = 8;
+// On a long path, where each reduction takes a round trip, fewer suffice after this time.
+constexpr int kMinReductionCount = 3;
+constexpr Duration kMaxReductionDuration = 1500ms;
+// A path that loses datagrams with less queueing delay is probably not congested.
+constexpr Duration kMinCongestedQueueingDelay = 1ms;
 // The window grows by this fraction of the committed bytes, and shrinks by the lost bytes. So the
 // random loss of up to a fifth of the batches does not starve a proxy. Without recent losses or
 // queues, it grows by all committed bytes.
@@ -93,6 +111,8 @@ void FlowController::update_state(MonotonicTime now, const Demand& demand, const
   pending_bytes_ = load.pending_bytes;
   known_position_ = demand.known_position;
   queueing_delay_ = load.queueing_delay;
+  has_path_queue_ = load.queueing_delay >
+                    kMinCongestedQueueingDelay + load.min_round_trip / 4 + load.reordering_window;
   const uint64_t path_bytes = std::min<uint64_t>(
       {static_cast<uint64_t>(std::max(load.min_round_trip - kMaxQueueRoundTrip, 0ns) /
                              kRoundTripPerMinWindowByte),
@@ -102,7 +122,7 @@ void FlowController::update_state(MonotonicTime now, const Demand& demand, const
   block_cause_.reset();
   if (demand.has_ready_commands && !load.has_leader) {
     block_cause_ = BlockCause::kNoLeader;
-  } else if (demand.has_ready_commands && load.pending_bytes >= window_bytes_) {
+  } else if (demand.has_ready_commands && is_window_full(load)) {
     block_cause_ = window_bytes_ == max_window_bytes_ ? BlockCause::kMaxInFlight : window_cause_;
     last_block_time_ = now;
   }
@@ -115,26 +135,65 @@ MonotonicTime FlowController::exclude_own_stall(MonotonicTime now) const {
   return std::min(now, update_time_ + kMaxUpdateInterval);
 }
 
+// A single batch that never arrives must not stop the other connections until its timeout.
+bool FlowController::is_window_full(const SubmitLoad& load) const {
+  return load.pending_bytes >= window_bytes_ &&
+         (load.pending_count != 1 || update_time_ >= stuck_batch_end_time_);
+}
+
 Duration FlowController::get_latency_limit() const {
-  return std::max(get_max_commit_latency(),
-                  is_saturated_ ? 0ns : kSaturationDelayFactor * min_target_delay_);
+  // A commit may wait for one flush or resend before its own.
+  return is_saturated_ ? get_max_commit_latency()
+                       : 2 * target_delay_ + (kSaturationDelayFactor - 2) * min_target_delay_;
 }
 
 void FlowController::finish_queue_sample(MonotonicTime now, uint64_t backlog_bytes) {
-  if (now - last_refusal_time_ > kOverloadExpiry + 2 * target_delay_) is_overloaded_ = false;
+  end_overload_if_expired(now);
   // A stall says nothing about the capacity.
   if (!queue_sample_.has_commit) return;
   const QueueSample sample = std::exchange(
-      queue_sample_, {now + std::max(kSampleDuration, 2 * target_delay_), backlog_bytes});
+      queue_sample_, {.end_time = now + std::max(kSampleDuration, 2 * target_delay_),
+                      .first_backlog_bytes = backlog_bytes,
+                      .first_position = known_position_});
+  evaluate_client_sample(now);
   if (sample.excess_delay <= 0ns && reduction_.sample_count == 0) {
     standing_sample_count_ = 0;
+    backlog_start_position_ = sample.first_position;
   } else if (backlog_bytes + backlog_bytes / kMinShrinkageDivisor < sample.first_backlog_bytes) {
     standing_sample_count_ = std::max(standing_sample_count_ - 1, 0);
-  } else if (++standing_sample_count_ == kOverloadSampleCount) {
+  } else {
+    standing_sample_count_ = std::min(standing_sample_count_ + 1, kOverloadSampleCount);
+    const bool is_standing =
+        standing_sample_count_ == kOverloadSampleCount || now < probe_end_time_;
+    // Until a reduction has lowered the latency, the reduced window may be the backlog's only cause.
+    const bool is_unconfirmed = reduction_.sample_count > 0 && !reduction_.has_halved_latency;
+    if (!is_standing || is_unconfirmed || now >= open_loop_end_time_) return;
     CIDREL_PROBE("proxy.admission_limited");
     standing_sample_count_ = 0;
     is_overloaded_ = true;
     last_refusal_time_ = now;
+  }
+}
+
+void FlowController::evaluate_client_sample(MonotonicTime now) {
+  has_retries_ = client_sample_.retry_count * kRetryShareDivisor > client_sample_.write_count;
+  if (has_retries_ || client_sample_.open_loop_connection_count >= kMinOpenLoopConnectionCount) {
+    open_loop_end_time_ = now + kClientSampleDuration;
+  }
+  if (now - client_sample_.start_time >= kClientSampleDuration) client_sample_ = {now};
+}
+
+void FlowController::end_overload_if_expired(MonotonicTime now) {
+  if (now - last_refusal_time_ > kOverloadExpiry + 2 * target_delay_) is_overloaded_ = false;
+  if (is_overloaded_ && now + kClientSampleDuration > open_loop_end_time_ + kMaxUnverifiedOverload) {
+    is_overloaded_ = false;
+    probe_end_time_ = now + kProbeDuration;
+  }
+}
+
+void FlowController::record_open_loop_wait(MonotonicTime& counted_time) {
+  if (std::exchange(counted_time, update_time_) < client_sample_.start_time) {
+    ++client_sample_.open_loop_connection_count;
   }
 }
 
@@ -170,7 +229,7 @@ void FlowController::record_commit(MonotonicTime now, MonotonicTime submit_time,
       std::min(max_batch_bytes_ + payload_bytes / kSlowGrowthDivisor, kMaxBatchBytes);
   if (latency <= get_latency_limit()) {
     const bool has_headroom =
-        latency <= target_delay_ / 2 && now - last_loss_time_ > kSampleDuration;
+        (!is_saturated_ || latency <= target_delay_ / 2) && now - last_loss_time_ > kSampleDuration;
     const bool is_near_limit = is_saturated_ && latency > target_delay_ * 9 / 8;
     const uint64_t divisor = has_headroom ? 1 : is_near_limit ? kSlowGrowthDivisor : kGrowthDivisor;
     window_bytes_ = std::min(window_bytes_ + payload_bytes / divisor, max_window_bytes_);
@@ -182,6 +241,7 @@ void FlowController::record_commit(MonotonicTime now, MonotonicTime submit_time,
     sample.end_time = now + kSampleDuration;
     sample.first_position = known_position_;
   }
+  sample.min_total_latency = std::min(sample.min_total_latency, now - submit_time);
   if (latency <= sample.min_latency) {
     sample.min_latency = latency;
     sample.pending_bytes = pending_bytes;
@@ -201,7 +261,7 @@ void FlowController::finish_commit_sample(MonotonicTime now) {
   const CommitSample sample = std::exchange(commit_sample_, {});
   if (sample.min_latency <= get_latency_limit()) {
     if (now - last_block_time_ > kOverloadExpiry) is_saturated_ = false;
-    target_delay_ = std::clamp(sample.min_latency, std::max(min_target_delay_, target_delay_ / 2),
+    target_delay_ = std::clamp(sample.min_total_latency, std::max(min_target_delay_, target_delay_ / 2),
                                target_delay_);
     reduction_ = {};
     return;
@@ -211,17 +271,26 @@ void FlowController::finish_commit_sample(MonotonicTime now) {
                           sample.first_position) /
       convert_to_seconds(now - sample.end_time + kSampleDuration);
   if (reduction_.sample_count++ == 0) {
-    reduction_ = {1, sample.min_latency, sample.min_latency, sample.pending_bytes,
-                  writes_per_second};
+    reduction_ = {.sample_count = 1,
+                  .min_latency = sample.min_latency,
+                  .first_latency = sample.min_latency,
+                  .pending_bytes = sample.pending_bytes,
+                  .writes_per_second = writes_per_second,
+                  .start_time = now};
   }
   reduction_.min_latency = std::min(reduction_.min_latency, sample.min_latency);
+  reduction_.max_latency = std::max(reduction_.max_latency, sample.min_latency);
+  reduction_.has_halved_latency |= sample.min_latency < reduction_.max_latency / 2;
   // A reduction also has no effect on a queue that other proxies fill, but then the cluster's rate
   // stays. Taking that queue for a slow disk would let the proxies raise each other's targets.
   const bool is_cluster_starved = writes_per_second < reduction_.writes_per_second * 2 / 3 &&
                                   reduction_.min_latency > reduction_.first_latency / 2;
-  if (is_cluster_starved || reduction_.sample_count == kMaxReductionCount) {
+  const bool is_overdue = !reduction_.has_halved_latency && reduction_.sample_count >= kMinReductionCount &&
+                          now - reduction_.start_time > kMaxReductionDuration;
+  if (is_cluster_starved || is_overdue || reduction_.sample_count == kMaxReductionCount) {
     CIDREL_PROBE("proxy.window_restored");
     is_saturated_ = false;
+    if (!reduction_.has_halved_latency) standing_sample_count_ = 0;
     target_delay_ = reduction_.min_latency;
     window_bytes_ = std::clamp(reduction_.pending_bytes, window_bytes_, max_window_bytes_);
     reduction_ = {};
@@ -239,15 +308,22 @@ void FlowController::finish_commit_sample(MonotonicTime now) {
 }
 
 void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time,
-                                 uint64_t payload_bytes) {
+                                 uint64_t payload_bytes, int loss_count) {
   last_loss_time_ = now;
+  if (loss_count >= kStuckBatchLossCount) stuck_batch_end_time_ = now + kStuckBatchExpiry;
   if (send_time >= reduction_time_) {
     // A loss would have no effect on a window that is mostly unused.
     window_bytes_ = std::min(window_bytes_, std::max(pending_bytes_, kMaxBatchBytes));
     min_window_bytes_ = std::max(window_bytes_ / 2, kDatagramPayloadBytes);
     reduction_time_ = now;
   }
-  window_bytes_ = reduce_size(window_bytes_, payload_bytes, min_window_bytes_);
+  // Random loss hits most large batches once, and their resends then add the missing fragments. So
+  // only a repeated loss shows that much of a batch was dropped.
+  const int max_random_loss_count = !has_path_queue_ && payload_bytes > kLargeBatchBytes ? 2 : 1;
+  const uint64_t lost_bytes = loss_count > max_random_loss_count ? payload_bytes
+                              : has_path_queue_ ? std::min(payload_bytes, 2 * kDatagramPayloadBytes)
+                                                : std::min(payload_bytes, kDatagramPayloadBytes) / 2;
+  window_bytes_ = reduce_size(window_bytes_, lost_bytes, min_window_bytes_);
   // A batch arrives only once each of its datagrams has.
   max_batch_bytes_ = reduce_size(max_batch_bytes_, payload_bytes / 2,
                                  std::max(payload_bytes / 2, kDatagramPayloadBytes));
@@ -263,7 +339,7 @@ MonotonicTime FlowController::get_next_submit_time(const SubmitLoad& load,
 }
 
 MonotonicTime FlowController::get_spacing_end_time(const SubmitLoad& load) const {
-  if (!load.has_leader || load.pending_bytes >= window_bytes_) return kNever;
+  if (!load.has_leader || is_window_full(load)) return kNever;
   return load.last_submit_time + spacing_;
 }
 

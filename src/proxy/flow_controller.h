@@ -17,9 +17,11 @@ namespace cidrel {
 // - The window bounds the bytes in flight, so that a backlog waits in the proxy, where it can be
 //   refused. Commits raise it, losses lower it, and a standing commit latency resets it. That takes
 //   five target delays at first, and 1.5 while the cluster remains *saturated*.
-// - The proxy is *overloaded* once its backlog is old and does not shrink although batches commit.
-//   It then refuses the commands that have waited for the target delay. So the backlog of a stall
-//   is served, and no queue stays long enough for retries to multiply the load.
+// - The proxy is *overloaded* once its backlog is old and does not shrink although batches commit,
+//   and its clients ignore backpressure: they retry late writes, or many of them keep lengthening
+//   their pipelines. It then refuses the commands that have waited for the target delay. So the
+//   backlog of a stall is served, and no queue stays long enough for retries to multiply the load.
+//   Refusals alone sustain that state for only 2 s.
 class FlowController {
  public:
   struct Demand {
@@ -42,8 +44,19 @@ class FlowController {
                      uint64_t pending_bytes);
   // The same for a batch that was lost before, whose latency is not that of the queues.
   void record_resent_commit(MonotonicTime now, uint64_t payload_bytes);
-  void record_loss(MonotonicTime now, MonotonicTime send_time, uint64_t payload_bytes);
+  // `loss_count` includes the losses of the batch's earlier copies.
+  void record_loss(MonotonicTime now, MonotonicTime send_time, uint64_t payload_bytes,
+                   int loss_count);
   void record_refusal(MonotonicTime now);
+  // The write has committed at `position`, in a batch that was built at `known_position`.
+  void record_write(Position position, Position known_position) {
+    ++client_sample_.write_count;
+    if (position <= known_position && position > backlog_start_position_)
+      ++client_sample_.retry_count;
+  }
+  // A command of an open-loop connection has waited for over the target delay. `counted_time`
+  // belongs to that connection, so that it counts once in a sample.
+  void record_open_loop_wait(MonotonicTime& counted_time);
 
   // These are kNever until a message changes `load`. Batches are one spacing apart on average. One
   // with many ready connections leaves earlier, and the next one repays that time
@@ -58,6 +71,8 @@ class FlowController {
   // The time of update_state(), less a stall of this thread just before it.
   MonotonicTime get_delay_end_time() const { return delay_end_time_; }
   bool is_overloaded() const { return is_overloaded_; }
+  // Whether many recent writes were retries of writes that had committed.
+  bool has_retries() const { return has_retries_; }
   void report_metrics(MetricSink& sink) const;
 
  private:
@@ -71,6 +86,7 @@ class FlowController {
     MonotonicTime min_submit_time;  // Earlier batches do not show the effect of a reduction.
     MonotonicTime end_time = kNever;
     Duration min_latency = Duration::max();
+    Duration min_total_latency = Duration::max();  // With the stalls that `min_latency` omits.
     uint64_t pending_bytes = 0;
     Position first_position;
   };
@@ -78,22 +94,36 @@ class FlowController {
   struct Reduction {
     int sample_count = 0;
     Duration min_latency{};
+    Duration max_latency{};
+    bool has_halved_latency = false;  // So there was a queue.
     // These are of the first sample.
     Duration first_latency{};
     uint64_t pending_bytes = 0;
     double writes_per_second = 0;
+    MonotonicTime start_time;
   };
   struct QueueSample {
     MonotonicTime end_time;
     uint64_t first_backlog_bytes = 0;
     Duration excess_delay{};  // Positive if the delay is a standing one.
     bool has_commit = false;
+    Position first_position;
+  };
+  // The signs of clients that ignore backpressure.
+  struct ClientSample {
+    MonotonicTime start_time;
+    uint64_t write_count = 0;
+    uint64_t retry_count = 0;
+    uint64_t open_loop_connection_count = 0;
   };
 
   MonotonicTime exclude_own_stall(MonotonicTime now) const;
+  bool is_window_full(const SubmitLoad& load) const;
   Duration get_latency_limit() const;
   void finish_commit_sample(MonotonicTime now);
   void finish_queue_sample(MonotonicTime now, uint64_t backlog_bytes);
+  void evaluate_client_sample(MonotonicTime now);
+  void end_overload_if_expired(MonotonicTime now);
 
   const uint64_t max_window_bytes_;
   const Duration max_spacing_;
@@ -103,6 +133,8 @@ class FlowController {
   uint64_t max_batch_bytes_;
   bool is_saturated_ = false;
   bool is_overloaded_ = false;
+  bool has_retries_ = false;
+  bool has_path_queue_ = false;
   BlockCause window_cause_ = BlockCause::kMaxInFlight;  // Of the last reduction.
   std::optional<BlockCause> block_cause_;               // Since `update_time_`.
   int standing_sample_count_ = 0;
@@ -115,6 +147,13 @@ class FlowController {
   MonotonicTime due_time_;      // Of the next batch, if one connection is ready.
   CommitSample commit_sample_;
   QueueSample queue_sample_;
+  ClientSample client_sample_;
+  // The duplicate of an earlier write, as in an import that is repeated, is no effect of a queue.
+  Position backlog_start_position_;
+  // Until then, the clients are taken to ignore backpressure.
+  MonotonicTime open_loop_end_time_;
+  // Until then, one standing sample restores an overload that ended while commands were refused.
+  MonotonicTime probe_end_time_;
   Reduction reduction_;
   // The losses of batches that were sent before `reduction_time_` leave `min_window_bytes_`. So
   // those of one round trip at most halve the window.
@@ -123,6 +162,7 @@ class FlowController {
   Position known_position_;
   MonotonicTime last_commit_time_;
   MonotonicTime last_loss_time_;
+  MonotonicTime stuck_batch_end_time_;  // Shortly after a batch was lost many times.
   MonotonicTime last_block_time_;
   MonotonicTime stall_end_time_;
   MonotonicTime last_refusal_time_;

@@ -108,6 +108,11 @@ class StateMachine {
   // Checks what a CommandSpec cannot express, at the proxy. The error reaches the client as ERR.
   // A replica repeats the check, so the functions below see only commands that passed it.
   virtual Status validate_command(const ParsedCommand& /*command*/) const { return {}; }
+  // A bound on the reply to a read, if its arguments imply a lower one than the declaration. The
+  // proxy reserves that much memory, so it limits the length of pipelines. It affects no reply.
+  virtual size_t compute_max_reply_bytes(const ParsedCommand& command) const {
+    return command.spec->max_reply_bytes;
+  }
   // Names the keys that `command` will probably use. It affects speed only.
   virtual void prefetch_keys(const ParsedCommand& /*command*/,
                              KeyPrefetcher& /*prefetcher*/) const {}

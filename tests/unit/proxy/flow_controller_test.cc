@@ -21,8 +21,9 @@ class FlowControllerTest : public testing::Test {
       flow_.record_commit(now_, now_ - latency, 0, pending_bytes);
     }
   }
-  void add_queue_sample(Duration delay, uint64_t backlog_bytes) {
+  void add_queue_sample(Duration delay, uint64_t backlog_bytes, bool has_retries = true) {
     now_ += 100ms;
+    flow_.record_write(position_ + (has_retries ? 1 : 2), position_ + 1);
     flow_.record_commit(now_, now_ - 1ms, 0, 0);
     flow_.record_queue_delay(delay);
     flow_.update_state(now_, {backlog_bytes, true}, {.has_leader = true});
@@ -90,19 +91,19 @@ TEST_F(FlowControllerTest, QueueOfOtherProxiesRaisesTheTargetOnlyLateAndToItsMin
 
 TEST_F(FlowControllerTest, OnlyHeavyLossReducesTheWindowAndTheBatchesToOneDatagram) {
   for (int count = 0; count < 10'000; ++count) {
-    if (count % 10 == 0) flow_.record_loss(now_, now_, 1000);
+    if (count % 10 == 0) flow_.record_loss(now_, now_, 1000, 2);
     flow_.record_commit(now_, now_ - 1ms, 1000, 1000);
   }
   EXPECT_GT(flow_.get_window_bytes(), 120u << 10);
-  for (int count = 0; count < 500; ++count) flow_.record_loss(now_ + 1ms, now_, 1000);
+  for (int count = 0; count < 500; ++count) flow_.record_loss(now_ + 1ms, now_, 1000, 2);
   EXPECT_EQ(flow_.get_window_bytes(), 64u << 10);
-  for (int count = 0; count < 100; ++count) flow_.record_loss(now_ + 1ms, now_ + 1ms, 1000);
+  for (int count = 0; count < 100; ++count) flow_.record_loss(now_ + 1ms, now_ + 1ms, 1000, 2);
   EXPECT_EQ(flow_.get_window_bytes(), 1024u);
   EXPECT_EQ(flow_.get_target_batch_bytes(), 1024u);
 }
 
 TEST_F(FlowControllerTest, LongPathKeepsALargeWindowThroughLosses) {
-  for (int count = 0; count < 500; ++count) flow_.record_loss(now_, now_, 1000);
+  for (int count = 0; count < 500; ++count) flow_.record_loss(now_, now_, 1000, 2);
   flow_.update_state(now_, {}, {.min_round_trip = 20ms});
   EXPECT_EQ(flow_.get_window_bytes(), 1024u);
   flow_.update_state(now_, {}, {.min_round_trip = 60ms});
@@ -123,9 +124,57 @@ TEST_F(FlowControllerTest, OverloadBeginsWithAQueueThatDoesNotShrinkAndEndsWithT
   EXPECT_FALSE(flow_.is_overloaded());
 }
 
+TEST_F(FlowControllerTest, QueueOfClientsThatObeyBackpressureIsNoOverload) {
+  std::array<MonotonicTime, 16> counted_times{};
+  const auto add_samples = [&](size_t open_loop_count) {
+    for (int count = 0; count < 10; ++count) {
+      for (size_t index = 0; index < open_loop_count; ++index)
+        flow_.record_open_loop_wait(counted_times[index]);
+      add_queue_sample(1s, 500, /*has_retries=*/false);
+    }
+  };
+  add_samples(15);
+  EXPECT_FALSE(flow_.is_overloaded());
+  add_samples(16);
+  EXPECT_TRUE(flow_.is_overloaded());
+}
+
+TEST_F(FlowControllerTest, DuplicatesOfWritesFromBeforeTheBacklogAreNoRetries) {
+  flow_.update_state(now_, {.known_position = Position{1000}}, {});
+  for (int count = 0; count < 20; ++count) {
+    now_ += 100ms;
+    flow_.record_commit(now_, now_ - 1ms, 0, 0);
+    flow_.record_queue_delay(count < 3 ? 0s : 1s);
+    if (count >= 3) flow_.record_write(Position{900}, Position{1000});
+    flow_.update_state(now_, {500, true, Position{1000}}, {.has_leader = true});
+    EXPECT_FALSE(flow_.is_overloaded());
+  }
+}
+
+TEST_F(FlowControllerTest, RefusalsAloneEndAndRetriesThenRestoreTheOverloadSooner) {
+  for (int count = 0; count < 4; ++count) add_queue_sample(50ms, 500);
+  int sample_count = 0;
+  for (; flow_.is_overloaded() && sample_count < 30; ++sample_count) {
+    flow_.record_refusal(now_);
+    add_queue_sample(15ms, 500, /*has_retries=*/false);
+  }
+  EXPECT_GE(sample_count, 20);
+  EXPECT_LT(sample_count, 30);
+  for (int count = 0; count < 3; ++count) add_queue_sample(50ms, 500);
+  EXPECT_TRUE(flow_.is_overloaded());
+}
+
+TEST_F(FlowControllerTest, FirstLossesWithoutAQueueKeepTheWindowOfLargeBatches) {
+  for (int count = 0; count < 1000; ++count) {
+    flow_.record_loss(now_, now_, 64 << 10, 1);
+    flow_.record_resent_commit(now_, 64 << 10);
+  }
+  EXPECT_GE(flow_.get_window_bytes(), 128u << 10);
+}
+
 TEST_F(FlowControllerTest, BlockedTimeIsCountedByCause) {
   flow_.update_state(now_, {1, true}, {.has_leader = false});
-  flow_.record_loss(now_, now_, 1000);
+  flow_.record_loss(now_, now_, 1000, 2);
   flow_.update_state(now_ + 2s, {1, true}, {.has_leader = true, .pending_bytes = kMaxWindowBytes});
   flow_.update_state(now_ + 3s, {}, {.has_leader = true});
   flow_.update_state(now_ + 9s, {}, {.has_leader = true});

@@ -1,0 +1,241 @@
+// Loads that a proxy must delay but not refuse, and overloads that must end with their cause.
+
+#include <functional>
+
+#include "simulation/scenarios/client_load_scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class AdmissionScenario : public ClientLoadScenario {
+ protected:
+  static constexpr size_t kSmallPayloadBytes = 100;
+
+  // Each client sends 200 small writes a second, without waiting for replies.
+  void run_light_load(Clients& clients, Duration duration) {
+    run_periodically(duration, 5ms, [&] { send_appends(clients, kSmallPayloadBytes); });
+  }
+  // The conditions change under 1,500 small writes a second, from 30 multiplexed connections.
+  int count_errors_after_change(const std::function<void()>& change_conditions) {
+    start_cluster();
+    Clients clients = connect_clients(30);
+    const auto send_writes = [&] { send_appends(clients, kSmallPayloadBytes); };
+    run_periodically(500ms, 20ms, send_writes);
+    change_conditions();
+    run_periodically(5s, 20ms, send_writes);
+    return collect_replies(clients).error_count;
+  }
+  // Commits take 64 ms, and a small window lets a small burst overload the proxy.
+  void start_cluster_on_long_path() {
+    options_.replica.protocol.max_in_flight_bytes = 64 << 10;
+    start_cluster();
+    get_network().add_rule({.sources = get_proxy_mask(0),
+                            .action = LinkRule::Action::kDelay,
+                            .delay = 32ms,
+                            .is_bidirectional = true});
+    world_.run_for(2s);
+  }
+  void limit_proxy_links(uint64_t megabits_per_second) {
+    for (const uint32_t proxy_index : {0, 1}) {
+      limit_link(get_proxy_mask(proxy_index), kAllReplicas,
+                 {.megabits_per_second = megabits_per_second, .queue_bytes = 380'000});
+    }
+  }
+  Duration measure_pipeline(Arguments arguments) {
+    Clients clients = connect_clients(1);
+    const MonotonicTime start_time = world_.get_time();
+    send_commands(clients, arguments, 500);
+    EXPECT_EQ(collect_replies(clients).error_count, 0);
+    return world_.get_time() - start_time;
+  }
+  // Sends a write every 5 ms, each on a new connection.
+  Clients run_single_writes(Duration duration) {
+    Clients clients;
+    run_periodically(duration, 5ms, [&] {
+      Clients new_clients = connect_clients(1);
+      send_appends(new_clients, 1);
+      clients.push_back(new_clients.front());
+    });
+    return clients;
+  }
+  // The leader crashes `crash_delay` after the first commit that follows an outage of 2 s.
+  ReplyCounts fail_over_after_outage(Duration crash_delay) {
+    const RuleId isolation = get_network().isolate_hosts(get_proxy_mask(0));
+    Clients clients = run_single_writes(2s);
+    get_network().remove_rule(isolation);
+    wait_until("a quorum", [&] { return cluster_->get_proxy(0).get_status().is_ready; });
+    commit_credits(0, "alice", 1);
+    EXPECT_GT(collect_replies(clients).overloaded_count, 0);
+    world_.run_for(crash_delay);
+    ReplicaHost& leader = *cluster_->find_leader();
+    leader.crash();
+    // No command can wait the 1 s that permits a refusal.
+    clients = run_single_writes(500ms);
+    const ReplyCounts counts = collect_replies(clients);
+    leader.start();
+    wait_for_convergence();
+    return counts;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, AdmissionScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(AdmissionScenario, OverloadEndsWithItsBurstOnALongPath) {
+  start_cluster_on_long_path();
+  Clients clients = connect_clients(1);
+  run_light_load(clients, 3s);
+  ASSERT_EQ(collect_replies(clients).error_count, 0);
+
+  Clients burst_clients = connect_clients(64);
+  for (int step = 0; step < 40; ++step) {
+    send_appends(burst_clients, 4096);
+    run_light_load(clients, 50ms);
+  }
+  run_light_load(clients, 5s);
+  clients.front().attempts.clear();
+  run_light_load(clients, 3s);
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+  EXPECT_GT(collect_replies(burst_clients).overloaded_count, 0);
+}
+
+// Each client repeats a refused command at once, so there is always another one to refuse.
+TEST_P(AdmissionScenario, RefusalsOfRequestReplyClientsEndWithTheOpenLoopLoad) {
+  start_cluster_on_long_path();
+  Clients burst_clients = connect_clients(64);
+  Clients clients = connect_clients(64);
+  const auto send_requests = [&] { send_appends_if_idle(clients, 4096); };
+  for (int step = 0; step < 30; ++step) {
+    send_appends(burst_clients, 4096);
+    run_periodically(50ms, 25ms, send_requests);
+  }
+  run_periodically(4s, 25ms, send_requests);
+  ASSERT_GT(collect_replies(burst_clients).overloaded_count, 0);
+  for (Client& client : clients) client.attempts.clear();
+  run_periodically(2s, 25ms, send_requests);
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
+TEST_P(AdmissionScenario, AddedDelayGetsNoLightLoadRefused) {
+  start_cluster();
+  Clients clients = connect_clients(3);
+  run_light_load(clients, 3s);
+  ASSERT_EQ(collect_replies(clients).error_count, 0);
+
+  get_network().add_rule({.action = LinkRule::Action::kDelay, .delay = 150ms});
+  run_light_load(clients, 5s);
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
+TEST_P(AdmissionScenario, AddedDelayGetsNoMultiplexedConnectionsRefused) {
+  EXPECT_EQ(count_errors_after_change([&] { get_network().set_conditions({.delay = 150ms}); }), 0);
+}
+
+TEST_P(AdmissionScenario, JitterGetsNoMultiplexedConnectionsRefused) {
+  EXPECT_EQ(count_errors_after_change([&] { get_network().set_conditions({.jitter = 20ms}); }), 0);
+}
+
+TEST_P(AdmissionScenario, DatagramLossGetsNoMultiplexedConnectionsRefused) {
+  const auto add_loss = [&] {
+    get_network().set_conditions({.delay = 10ms});
+    limit_link(kAllHosts, kAllReplicas, {.loss_probability = 0.05});
+    limit_link(kAllReplicas, kAllProxies, {.loss_probability = 0.05});
+  };
+  EXPECT_EQ(count_errors_after_change(add_loss), 0);
+}
+
+TEST_P(AdmissionScenario, SlowFlushesGetNoMultiplexedConnectionsRefused) {
+  options_.replica.durability = Durability::kDisk;
+  start_cluster();
+  Clients clients = connect_clients(30);
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(200ms, 0ns);
+  run_periodically(12s, 50ms, [&] { send_appends(clients, 1000); });
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
+TEST_P(AdmissionScenario, StreamedImportIsServed) {
+  constexpr int kWriteCount = 8000;
+  start_cluster();
+  limit_proxy_links(50);
+  Clients clients = connect_clients(1);
+  run_periodically(kWriteCount / 25 * 5ms, 5ms, [&] { send_appends(clients, 1000, 25); });
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
+// Backpressure pauses these only after seconds.
+TEST_P(AdmissionScenario, ImportsJustAboveTheCapacityAreServed) {
+  start_cluster();
+  limit_proxy_links(20);
+  Clients clients = connect_clients(4);
+  run_periodically(3s, 10ms, [&] { send_appends(clients, 1000, 3); });
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
+// The commands that the proxy reads at once need more than the request timeout.
+TEST_P(AdmissionScenario, BulkClientsThatAdvanceSlowlyAreServed) {
+  options_.proxy.request_timeout = 2s;
+  options_.replica.protocol.max_in_flight_bytes = 128 << 10;
+  start_cluster();
+  limit_proxy_links(30);
+  Clients clients = connect_clients(4);
+  send_appends(clients, 64 << 10, 20);
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
+TEST_P(AdmissionScenario, PacketLossGetsNoPipelinedReadsRefused) {
+  start_cluster();
+  // The account's name makes each reply have about 140 bytes.
+  const std::string account(128, 'a');
+  commit_credits(0, account, 1);
+  ASSERT_EQ(call_command(0, {"LEDGER.HOLD", "h", account, "1"}).status, "ok");
+  get_network().add_rule(
+      {.destinations = get_proxy_mask(0), .action = LinkRule::Action::kDelay, .delay = 20ms});
+  Clients clients = connect_clients(40);
+  const auto read_holds = [&] {
+    world_.run_for(1500ms);
+    send_commands(clients, {"LEDGER.GETHOLD", "h"}, 1000);
+    return collect_replies(clients);
+  };
+  ASSERT_EQ(read_holds().error_count, 0);
+
+  limit_link(kAllReplicas, get_proxy_mask(0), {.loss_probability = 0.05});
+  // A window that losses keep reducing makes each round slower than the last.
+  for (int round = 0; round < 5; ++round) EXPECT_EQ(read_holds().error_count, 0);
+}
+
+TEST_P(AdmissionScenario, FailoverJustAfterAnOutageRefusesNoCommand) {
+  options_.network.delay = 20ms;
+  options_.replica_count = 5;
+  start_cluster();
+  ASSERT_EQ(fail_over_after_outage(2s).error_count, 0);
+  const int overloaded_count = fail_over_after_outage(0s).overloaded_count;
+  EXPECT_EQ(overloaded_count, 0);
+}
+
+TEST_P(AdmissionScenario, PipelineOfSmallListReadsTakesFewCommits) {
+  options_.network = {.delay = 5ms, .jitter = 0ns};
+  start_cluster();
+  commit_credits(0, "alice", 1);
+  const MonotonicTime start_time = world_.get_time();
+  commit_credits(0, "shop", 1);
+  const Duration max_duration = 3 * (world_.get_time() - start_time);
+  ASSERT_LT(measure_pipeline({"LEDGER.GETACCOUNT", "alice"}), max_duration);
+
+  const Duration balances_duration = measure_pipeline({"LEDGER.BALANCES", "alice", "shop"});
+  EXPECT_LT(balances_duration, max_duration);
+  const Duration due_holds_duration = measure_pipeline({"LEDGER.DUEHOLDS", "0", "1"});
+  EXPECT_LT(due_holds_duration, max_duration);
+}
+
+// A batch holds only three of these reads, and each overtaken batch costs another round trip.
+TEST_P(AdmissionScenario, KnownIssueReorderingSlowsAPipelineOfSmallListReads) {
+  options_.network = {.delay = 5ms, .jitter = 0ns};
+  start_cluster();
+  commit_credits(0, "alice", 1);
+  const Duration max_duration = 10 * measure_pipeline({"LEDGER.DUEHOLDS", "0", "1"});
+  get_network().set_conditions({.delay = 5ms, .jitter = 3us});
+  const Duration duration = measure_pipeline({"LEDGER.DUEHOLDS", "0", "1"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, max_duration), "max_duration");
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
