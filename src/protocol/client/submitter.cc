@@ -61,7 +61,7 @@ bool Submitter::has_leader() const {
 SubmitLoad Submitter::get_load() const {
   return {has_leader(),      pending_bytes_,
           pending_.size(),   monitor_.get_queueing_delay(grouping_replica_.value_or(get_leader())),
-          last_submit_time_, monitor_.get_min_round_trip(get_leader())};
+          last_submit_time_, monitor_.get_min_round_trip(get_leader()), reordering_.get_window(now_.monotonic)};
 }
 
 uint64_t Submitter::submit(ClockReading now, ByteView payload, size_t expected_result_bytes) {
@@ -381,7 +381,23 @@ MonotonicTime Submitter::poll(ClockReading now) {
                    needs_sync_ ? last_sync_request_time_ + sync_request_interval : kNever});
 }
 
+// Either `reply` has been overtaken, or a batch that an earlier answer has shown to be missing.
+void Submitter::measure_reordering(const Reply& reply) {
+  const Answer& answer = answers_[reply.replica];
+  MonotonicTime send_time = reply.newest_sent;
+  if (!reply.results.empty() && reply.results.front().sequence < answer.first_buffered_sequence) {
+    const auto batch = pending_.find(reply.results.front().sequence);
+    if (batch != pending_.end() && !batch->second.tracker.has_result() &&
+        batch->second.zone_relay.value_or(get_leader()) == reply.replica) {
+      send_time = std::min(send_time, batch->second.send_time);
+    }
+  }
+  if (send_time < answer.send_time)
+    reordering_.add_sample(now_.monotonic, answer.send_time - send_time);
+}
+
 void Submitter::record_answer(const Reply& reply) {
+  measure_reordering(reply);
   const Answer answer{reply.newest_sent, reply.first_buffered_sequence.value_or(UINT64_MAX)};
   if (answer <= answers_[reply.replica]) return;
   answers_[reply.replica] = answer;
@@ -412,7 +428,7 @@ void Submitter::choose_routes() {
 
 bool Submitter::is_batch_lost(uint64_t sequence, const PendingBatch& batch) const {
   const Answer& answer = answers_[batch.zone_relay.value_or(get_leader())];
-  return batch.send_time < answer.send_time && sequence < answer.first_buffered_sequence;
+  return batch.send_time + reordering_.get_window(now_.monotonic) < answer.send_time && sequence < answer.first_buffered_sequence;
 }
 
 // A follower that has not answered may only be lagging, which says nothing about the link.

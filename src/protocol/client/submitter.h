@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "protocol/client/commit_tracker.h"
 #include "protocol/client/log_selector.h"
+#include "protocol/client/reordering_estimator.h"
 #include "protocol/client/replica_monitor.h"
 #include "protocol/client/rollback_detector.h"
 #include "protocol/types/options.h"
@@ -37,6 +38,7 @@ struct SubmitLoad {
   Duration queueing_delay{};  // On the path to the leader.
   MonotonicTime last_submit_time;
   Duration min_round_trip{};  // To the leader, in the last 1 to 2 s.
+  Duration reordering_window{};
 };
 
 // The proxy's half of the protocol: a deterministic state machine with no system call, thread or
@@ -151,6 +153,7 @@ class Submitter {
   PendingBatch& add_batch(uint64_t sequence);
   PendingMap::iterator erase_batch(PendingMap::iterator batch);
   void record_answer(const Reply& reply);
+  void measure_reordering(const Reply& reply);
   bool detect_zone_relay_failure(ReplicaIndex zone_relay);
   void choose_routes();
   bool is_batch_lost(uint64_t sequence, const PendingBatch& batch) const;
@@ -210,6 +213,7 @@ class Submitter {
   MonotonicTime resend_pause_end_;
   PerReplica<Answer> answers_{};  // Of the leader, and of replicas while they can relay.
   bool awaits_answer_ = false;    // An overdue batch may still be in the leader's queue.
+  ReorderingEstimator reordering_;
   RetryTimer overdue_probe_timer_;
   bool needs_sync_ = false;
   MonotonicTime last_sync_request_time_;
