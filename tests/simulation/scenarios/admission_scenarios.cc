@@ -211,6 +211,17 @@ TEST_P(AdmissionScenario, FailoverJustAfterAnOutageRefusesNoCommand) {
   EXPECT_EQ(overloaded_count, 0);
 }
 
+TEST_P(AdmissionScenario, PipelinedLogReadsWithoutAQuorumFailWithinOneRequestTimeout) {
+  start_cluster();
+  commit_credits(0, "alice", 1);
+  for (const ReplicaIndex index : {1, 2}) get_replica(index).crash();
+  Clients clients = connect_clients(1);
+  const MonotonicTime start_time = world_.get_time();
+  send_commands(clients, {"LOG.READ", "1", "1"}, 12);
+  EXPECT_EQ(collect_replies(clients).error_count, 12);
+  EXPECT_LT(world_.get_time() - start_time, options_.proxy.request_timeout + 100ms);
+}
+
 TEST_P(AdmissionScenario, PipelineOfSmallListReadsTakesFewCommits) {
   options_.network = {.delay = 5ms, .jitter = 0ns};
   start_cluster();
