@@ -16,23 +16,13 @@ struct TransferArguments {
 
 // A successor that stalls for the leader timeout loses its view to another replica.
 constexpr int kMaxAttemptCount = 3;
-// A new leader refuses a transfer until the successor has reported that it follows.
-constexpr Duration kNewFollowerTimeout = 10s;
+// A follower cannot lead during a stall, nor until it has reported that it follows a new leader.
+constexpr Duration kRefusalTimeout = 10s;
+constexpr Duration kRetryInterval = 100ms;
 
-// Repeats the request for `retry_duration` while `leader` refuses it.
-Result<nlohmann::json> request_transfer(AdminClient& client, const NodeConfig& leader,
-                                        const nlohmann::json& request, Duration retry_duration) {
-  const MonotonicTime deadline = read_monotonic_time() + retry_duration;
-  while (true) {
-    Result<nlohmann::json> reply = client.call(leader, "transfer_leader", request, 5s);
-    if (reply || reply.get_error().error_number != 0 || read_monotonic_time() >= deadline) {
-      return reply;
-    }
-    std::this_thread::sleep_for(20ms);
-  }
-}
-
-Status transfer_leader(const TransferArguments& arguments, int attempt_count = 1) {
+// Returns the refusal, if another call may succeed.
+Result<std::optional<Error>> try_transfer(const TransferArguments& arguments,
+                                          int attempt_count = 1) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_voter_config(arguments.config_path));
   std::optional<ReplicaIndex> successor;
   nlohmann::json request{{"successor", nullptr}};
@@ -59,26 +49,37 @@ Status transfer_leader(const TransferArguments& arguments, int attempt_count = 1
   if (!leader && attempt_count < kMaxAttemptCount &&
       std::ranges::any_of(statuses, is_changing_view)) {
     CIDREL_RETURN_IF_ERROR(wait_for_leader(*client, config, View{}));
-    return transfer_leader(arguments, attempt_count + 1);
+    return try_transfer(arguments, attempt_count + 1);
   }
-  if (!leader) return make_error("no reachable replica is the leader; see `cidrel status`");
+  if (!leader)
+    return std::optional(make_error("no reachable replica is the leader; see `cidrel status`"));
   if (successor && !statuses[*successor]) {
     return make_error("{} is unreachable", *arguments.successor_name);
   }
 
   View view = statuses[*leader]->view;
   if (leader != successor) {
-    CIDREL_RETURN_IF_ERROR(request_transfer(*client, config.replicas[*leader], request,
-                                            attempt_count > 1 ? kNewFollowerTimeout : 0ns));
+    const auto reply = client->call(config.replicas[*leader], "transfer_leader", request, 5s);
+    if (!reply && reply.get_error().error_number == 0) return std::optional(reply.get_error());
+    CIDREL_RETURN_IF_ERROR(reply);
     ++view;
   }
   CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex new_leader, wait_for_leader(*client, config, view));
   if (successor ? new_leader != successor : new_leader == leader) {
-    if (attempt_count < kMaxAttemptCount) return transfer_leader(arguments, attempt_count + 1);
+    if (attempt_count < kMaxAttemptCount) return try_transfer(arguments, attempt_count + 1);
     return make_error("the view change ended with {} as the leader",
                       config.replicas[new_leader].name);
   }
-  return {};
+  return std::optional<Error>();
+}
+
+Status transfer_leader(const TransferArguments& arguments) {
+  for (MonotonicTime deadline = kNever;; std::this_thread::sleep_for(kRetryInterval)) {
+    CIDREL_ASSIGN_OR_RETURN(const std::optional<Error> refusal, try_transfer(arguments));
+    if (!refusal) return {};
+    deadline = std::min(deadline, read_monotonic_time() + kRefusalTimeout);
+    if (read_monotonic_time() >= deadline) return *refusal;
+  }
 }
 
 }  // namespace

@@ -214,8 +214,8 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   CIDREL_ASSERT(batches_.empty() || batches_.back().sequence < sequence);
   for (Request& request : requests) request.batch_sequence = sequence;
   batches_.push_back({sequence, now_, header_.kind, header_.known_position, trailer_.known_index,
-                      builder_.get_command_count(), size,
-                      submitter.get_load().pending_bytes, std::move(requests)});
+                      builder_.get_command_count(), size, submitter.get_load().pending_bytes,
+                      std::move(requests)});
   return true;
 }
 
@@ -512,8 +512,8 @@ void Batcher::restart_queued_timeouts(Connection& connection) {
 void Batcher::record_reply(const Request& request, size_t reply_bytes, const Batch& batch) {
   if (request.spec->is_write()) return flow_.record_write(reply_.position, batch.known_position);
   uint32_t& recent_bytes = recent_reply_bytes_[request.spec->opcode];
-  recent_bytes =
-      std::max(static_cast<uint32_t>(reply_bytes), recent_bytes - recent_bytes / kReplyDecayDivisor);
+  recent_bytes = std::max(static_cast<uint32_t>(reply_bytes),
+                          recent_bytes - recent_bytes / kReplyDecayDivisor);
 }
 
 void Batcher::answer_request(Request& request, ByteView encoded_reply, const Batch& batch) {

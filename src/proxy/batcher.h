@@ -163,7 +163,7 @@ class Batcher : private CommitListener {
   BatchTrailer trailer_;
   BatchBuilder builder_;
   std::bitset<256> marked_opcodes_;  // Their commands get kExtensionMarker.
-  size_t read_reply_bytes_ = 0;  // Expected for the batch being built.
+  size_t read_reply_bytes_ = 0;      // Expected for the batch being built.
   // For each opcode of a read, a decaying maximum of the sizes of its replies.
   std::array<uint32_t, 256> recent_reply_bytes_{};
   std::vector<ByteView> encoded_replies_;

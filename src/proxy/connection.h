@@ -123,7 +123,7 @@ struct Connection {
   // Its current pipeline has grown while its replies were late.
   bool is_open_loop = false;
   MonotonicTime open_loop_wait_time;  // See FlowController::record_open_loop_wait().
-  MonotonicTime ready_time;  // When `ready_hook` was linked, or a command last committed.
+  MonotonicTime ready_time;           // When `ready_hook` was linked, or a command last committed.
   size_t request_bytes = 0;
 
   ListHook ready_hook;

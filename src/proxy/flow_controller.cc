@@ -151,10 +151,10 @@ void FlowController::finish_queue_sample(MonotonicTime now, uint64_t backlog_byt
   end_overload_if_expired(now);
   // A stall says nothing about the capacity.
   if (!queue_sample_.has_commit) return;
-  const QueueSample sample = std::exchange(
-      queue_sample_, {.end_time = now + std::max(kSampleDuration, 2 * target_delay_),
-                      .first_backlog_bytes = backlog_bytes,
-                      .first_position = known_position_});
+  const QueueSample sample =
+      std::exchange(queue_sample_, {.end_time = now + std::max(kSampleDuration, 2 * target_delay_),
+                                    .first_backlog_bytes = backlog_bytes,
+                                    .first_position = known_position_});
   evaluate_client_sample(now);
   if (sample.excess_delay <= 0ns && reduction_.sample_count == 0) {
     standing_sample_count_ = 0;
@@ -165,7 +165,8 @@ void FlowController::finish_queue_sample(MonotonicTime now, uint64_t backlog_byt
     standing_sample_count_ = std::min(standing_sample_count_ + 1, kOverloadSampleCount);
     const bool is_standing =
         standing_sample_count_ == kOverloadSampleCount || now < probe_end_time_;
-    // Until a reduction has lowered the latency, the reduced window may be the backlog's only cause.
+    // Until a reduction has lowered the latency, the reduced window may be the backlog's only
+    // cause.
     const bool is_unconfirmed = reduction_.sample_count > 0 && !reduction_.has_halved_latency;
     if (!is_standing || is_unconfirmed || now >= open_loop_end_time_) return;
     CIDREL_PROBE("proxy.admission_limited");
@@ -185,7 +186,8 @@ void FlowController::evaluate_client_sample(MonotonicTime now) {
 
 void FlowController::end_overload_if_expired(MonotonicTime now) {
   if (now - last_refusal_time_ > kOverloadExpiry + 2 * target_delay_) is_overloaded_ = false;
-  if (is_overloaded_ && now + kClientSampleDuration > open_loop_end_time_ + kMaxUnverifiedOverload) {
+  if (is_overloaded_ &&
+      now + kClientSampleDuration > open_loop_end_time_ + kMaxUnverifiedOverload) {
     is_overloaded_ = false;
     probe_end_time_ = now + kProbeDuration;
   }
@@ -261,8 +263,8 @@ void FlowController::finish_commit_sample(MonotonicTime now) {
   const CommitSample sample = std::exchange(commit_sample_, {});
   if (sample.min_latency <= get_latency_limit()) {
     if (now - last_block_time_ > kOverloadExpiry) is_saturated_ = false;
-    target_delay_ = std::clamp(sample.min_total_latency, std::max(min_target_delay_, target_delay_ / 2),
-                               target_delay_);
+    target_delay_ = std::clamp(sample.min_total_latency,
+                               std::max(min_target_delay_, target_delay_ / 2), target_delay_);
     reduction_ = {};
     return;
   }
@@ -285,7 +287,8 @@ void FlowController::finish_commit_sample(MonotonicTime now) {
   // stays. Taking that queue for a slow disk would let the proxies raise each other's targets.
   const bool is_cluster_starved = writes_per_second < reduction_.writes_per_second * 2 / 3 &&
                                   reduction_.min_latency > reduction_.first_latency / 2;
-  const bool is_overdue = !reduction_.has_halved_latency && reduction_.sample_count >= kMinReductionCount &&
+  const bool is_overdue = !reduction_.has_halved_latency &&
+                          reduction_.sample_count >= kMinReductionCount &&
                           now - reduction_.start_time > kMaxReductionDuration;
   if (is_cluster_starved || is_overdue || reduction_.sample_count == kMaxReductionCount) {
     CIDREL_PROBE("proxy.window_restored");
@@ -307,8 +310,8 @@ void FlowController::finish_commit_sample(MonotonicTime now) {
   min_window_bytes_ = window_bytes_;
 }
 
-void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time,
-                                 uint64_t payload_bytes, int loss_count) {
+void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time, uint64_t payload_bytes,
+                                 int loss_count) {
   last_loss_time_ = now;
   if (loss_count >= kStuckBatchLossCount) stuck_batch_end_time_ = now + kStuckBatchExpiry;
   if (send_time >= reduction_time_) {
@@ -321,8 +324,9 @@ void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time,
   // only a repeated loss shows that much of a batch was dropped.
   const int max_random_loss_count = !has_path_queue_ && payload_bytes > kLargeBatchBytes ? 2 : 1;
   const uint64_t lost_bytes = loss_count > max_random_loss_count ? payload_bytes
-                              : has_path_queue_ ? std::min(payload_bytes, 2 * kDatagramPayloadBytes)
-                                                : std::min(payload_bytes, kDatagramPayloadBytes) / 2;
+                              : has_path_queue_
+                                  ? std::min(payload_bytes, 2 * kDatagramPayloadBytes)
+                                  : std::min(payload_bytes, kDatagramPayloadBytes) / 2;
   window_bytes_ = reduce_size(window_bytes_, lost_bytes, min_window_bytes_);
   // A batch arrives only once each of its datagrams has.
   max_batch_bytes_ = reduce_size(max_batch_bytes_, payload_bytes / 2,

@@ -54,6 +54,18 @@ def test_transfer_waits_for_a_briefly_paused_leader(stable_cluster):
     assert output.splitlines()[-1].startswith("replica-0 leads view")
 
 
+def test_transfer_waits_for_a_successor_that_is_not_ready_yet(stable_cluster):
+    cluster = stable_cluster
+    cluster.inject_fault("network", "replica-1", "replica-0", "--loss", 1)
+    time.sleep(2)  # The leader's record of the successor expires.
+    with subprocess.Popen([BINARY, "transfer-leader", "replica-1",
+                           "--config", cluster.config_path]) as command:
+        time.sleep(1)
+        cluster.inject_fault("clear")
+    assert command.returncode == 0
+    assert cluster.wait_for_leader() == "replica-1"
+
+
 def test_transfer_waits_for_a_view_change_and_repeats_one_that_is_superseded(stable_cluster):
     cluster = stable_cluster
     # No replica leads for 1 s of a view change, and its leader knows no follower for another 2 s.

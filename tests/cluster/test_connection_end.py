@@ -11,6 +11,7 @@ import pytest
 from harness import wait_until
 from resp_client import RespClient, encode_command
 from test_client_security import complete_tls_handshake, create_client_context, start_tls_cluster
+from test_known_deployment_issues import KnownIssue
 
 pytestmark = pytest.mark.release_only
 
@@ -53,6 +54,22 @@ def test_input_behind_blocked_reads_stays_below_the_eviction_level(start_cluster
             assert cluster.connect_client().execute_command("LOG.TAIL") == 0
             client.send_bytes(encode_command("ECHO", "x" * 100) * 500)
         assert cluster.get_metric("proxy-0", "proxy_client_buffer_bytes") < limit_bytes / 4
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue,
+                   reason="TCP does not deliver a close behind a full receive window")
+def test_blocked_read_ends_after_a_half_close_behind_a_full_window(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--set", "proxy.request_timeout_ms=3000")
+    with socket.create_connection(("127.0.0.1", cluster.get_client_port()), 1) as connection:
+        connection.sendall(encode_command("LOG.READ", 1, 1, "BLOCK", 0))
+        with pytest.raises(TimeoutError):
+            connection.sendall(encode_command("ECHO", "x" * 1000) * 64000)
+        connection.shutdown(socket.SHUT_WR)
+        connection.settimeout(6)
+        try:
+            assert connection.recv(4) == b"*0\r\n"
+        except TimeoutError as error:
+            raise KnownIssue("the read still blocks") from error
 
 
 def test_half_close_behind_a_full_window_loses_no_reply(start_cluster):

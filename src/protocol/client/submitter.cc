@@ -59,9 +59,13 @@ bool Submitter::has_leader() const {
 }
 
 SubmitLoad Submitter::get_load() const {
-  return {has_leader(),      pending_bytes_,
-          pending_.size(),   monitor_.get_queueing_delay(grouping_replica_.value_or(get_leader())),
-          last_submit_time_, monitor_.get_min_round_trip(get_leader()), reordering_.get_window(now_.monotonic)};
+  return {has_leader(),
+          pending_bytes_,
+          pending_.size(),
+          monitor_.get_queueing_delay(grouping_replica_.value_or(get_leader())),
+          last_submit_time_,
+          monitor_.get_min_round_trip(get_leader()),
+          reordering_.get_window(now_.monotonic)};
 }
 
 uint64_t Submitter::submit(ClockReading now, ByteView payload, size_t expected_result_bytes) {
@@ -428,7 +432,8 @@ void Submitter::choose_routes() {
 
 bool Submitter::is_batch_lost(uint64_t sequence, const PendingBatch& batch) const {
   const Answer& answer = answers_[batch.zone_relay.value_or(get_leader())];
-  return batch.send_time + reordering_.get_window(now_.monotonic) < answer.send_time && sequence < answer.first_buffered_sequence;
+  return batch.send_time + reordering_.get_window(now_.monotonic) < answer.send_time &&
+         sequence < answer.first_buffered_sequence;
 }
 
 // A follower that has not answered may only be lagging, which says nothing about the link.

@@ -60,6 +60,7 @@ void LeadershipPolicy::record_role_end() {
   role_start_index_ = context_.log.get_sync_point();
   suspects_leader_ = false;
   credits_ = {};
+  last_credit_time_ = context_.now.monotonic;
   slow_duration_ = prompt_duration_ = {};
 }
 
@@ -399,7 +400,12 @@ Duration LeadershipPolicy::find_role_delay() const {
       slow_duration_ >= delay_meter_.get_handover_delay_lifetime()) {
     return 0ns;
   }
-  return context_.peers[*predecessor_].heartbeat.delays.service_delay;
+  const MachineDelays& delays = context_.peers[*predecessor_].heartbeat.delays;
+  // Links and flushes that stay slow without the role are faults of the predecessor.
+  const bool is_own_fault =
+      slow_duration_ >= context_.options.slow_leader_timeout &&
+      delays.service_delay < (delays.majority_round_trip + delays.flush_time) * 3 / 2;
+  return is_own_fault ? 0ns : delays.service_delay;
 }
 
 // Every commit waits for the leader, while a majority can leave a slow follower out. A leader with
@@ -426,8 +432,12 @@ std::optional<View> LeadershipPolicy::hand_over_if_slow(bool is_under_load) {
     const Duration backlog =
         estimate_extra_backlog(heartbeat.commit_position, heartbeat.execution,
                                context_.execution.get_commit_position(), execution_);
-    if (is_faster && credits_[replica] == timeout && backlog <= kMaxTakeoverBacklog + 2 * own_delay)
+    // A successor that never followed would not know its predecessor, and could pass the role on
+    // before any view has committed.
+    if (is_faster && credits_[replica] == timeout && heartbeat.state == ReplicaState::kNormal &&
+        backlog <= kMaxTakeoverBacklog + 2 * own_delay) {
       faster_peers |= get_mask(replica);
+    }
   });
   if (has_faster_peer) slow_duration_ += step;
   if (!has_faster_peer && is_under_load) prompt_duration_ += step;

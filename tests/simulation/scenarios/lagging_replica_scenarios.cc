@@ -1,5 +1,7 @@
 // Lagging replicas catch up under load, and no commit is delayed for them.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -154,6 +156,17 @@ TEST_P(LaggingReplicaScenario, ReplicaWithDelayedSyncsDoesNotLimitTheRate) {
   delay_syncs_to_subject();
   EXPECT_GE(append_entries_for(10s), 2499u);
   EXPECT_GT(count_lag_entries(), 125u);
+}
+
+TEST_P(LaggingReplicaScenario, KnownIssueReplicaSlowerThanTheLoadStaysBehind) {
+  start_cluster();
+  append_entries_for(1s);
+  ASSERT_TRUE(is_subject_ready());
+  get_subject().get_disk().set_write_time_per_byte(1us);
+  append_entries_for(5s);
+  const bool is_ready = is_subject_ready();
+  get_subject().get_disk().set_write_time_per_byte({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ready), "is_ready");
 }
 
 TEST_P(LaggingReplicaScenario, StalledReplicaDoesNotLimitTheRate) {

@@ -1,6 +1,7 @@
 // One client must not delay the others without a bound.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "proxy/password_hash.h"
 #include "unit/proxy/proxy_fixture.h"
@@ -77,6 +78,14 @@ TEST_F(UnreadRepliesTest, SmallerStalledClientsNeitherBlockALargerPipelineNorAre
   clients_[larger].is_reading = true;
   EXPECT_EQ(receive_bytes(larger).size(), 180U * 10'010);
   for (const ConnectionId id : smaller_ids) EXPECT_FALSE(proxy_->is_finished(id));
+}
+
+TEST_F(UnreadRepliesTest, KnownIssueStalledClientsDelayALongPipelineThatIsNotRead) {
+  for (int count = 0; count < 7; ++count) send_pipeline_without_reading(40);
+  const ConnectionId larger = send_pipeline_without_reading(180);
+  scheduler_.run_for(5s);
+  const size_t unsent_bytes = clients_[larger].unsent.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsent_bytes, 0U), "unsent_bytes");
 }
 
 TEST_F(UnreadRepliesTest, ExemptClientsThatNeverReadGetNoSmallerConnectionClosed) {
