@@ -23,7 +23,8 @@ found no such path. Commits use UDP and the proxy's own timer. `LOG.READ` is the
 sockets have no keepalive, and no reply waits for them any more. The edge-triggered client sockets showed no lost wake-up.
 The audit's own retry loops also last 60 s. The cause remains unknown.
 
-Commands that are pipelined behind a `LOG.READ` start their timeout only after its reply, so twelve such reads without a quorum do take 60 s.
+Commands that are pipelined behind a `LOG.READ` start their timeout only after its reply, so twelve such reads without a quorum took 60 s,
+until [the rest of such a pipeline was refused](bugs/pipeline_errors_take_several_timeouts.md).
 
 ## Three view changes for one killed leader
 

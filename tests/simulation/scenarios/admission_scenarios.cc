@@ -153,7 +153,7 @@ TEST_P(AdmissionScenario, SlowFlushesGetNoMultiplexedConnectionsRefused) {
 }
 
 TEST_P(AdmissionScenario, StreamedImportIsServed) {
-  constexpr int kWriteCount = 8000;
+  constexpr int kWriteCount = 12000;
   start_cluster();
   limit_proxy_links(50);
   Clients clients = connect_clients(1);
@@ -200,6 +200,22 @@ TEST_P(AdmissionScenario, PacketLossGetsNoPipelinedReadsRefused) {
   limit_link(kAllReplicas, get_proxy_mask(0), {.loss_probability = 0.05});
   // A window that losses keep reducing makes each round slower than the last.
   for (int round = 0; round < 5; ++round) EXPECT_EQ(read_holds().error_count, 0);
+}
+
+// The link needs about 1 s for all replies, and the request timeout is 5 s.
+TEST_P(AdmissionScenario, LargeRepliesArriveThroughALimitedLink) {
+  start_cluster();
+  open_due_holds();
+  LimitedLink& link = limit_link(kAllHosts, get_proxy_mask(0), {});
+  Clients clients = connect_clients(20);
+  const auto read_due_holds = [&] {
+    send_commands(clients, {"LEDGER.DUEHOLDS", "10", "1000"});
+    return collect_replies(clients);
+  };
+  ASSERT_EQ(read_due_holds().error_count, 0);
+
+  link.set_limits({.megabits_per_second = 40, .queue_bytes = 60'000});
+  EXPECT_EQ(read_due_holds().error_count, 0);
 }
 
 TEST_P(AdmissionScenario, FailoverJustAfterAnOutageRefusesNoCommand) {

@@ -1,0 +1,10 @@
+# A second slow leader kept its view for 30 s
+
+- **Found by:** A model, as the price of [the guard against circles](../peer-health.md).
+- **Cause:** A successor that was about as slow as its predecessor took that delay for one of the role.
+- **Fix:** Not if the predecessor's round trip and flushes still explain its delay while it follows.
+- **Open:** A CPU quota that only a leader reaches. Two such replicas look exactly like five, for which
+  `LeadershipStopsMovingIfEveryLeaderReachesItsQuota` requires that the role stays. Loss is not in the reported round
+  trip.
+- **Tests:** `SuccessorWhoseLinkSlowsDownAtOnceHandsOverToo`, and the expected failure
+  `KnownIssueSuccessorWithTheSameCpuQuotaKeepsItsView`.
