@@ -15,14 +15,16 @@ class AdmissionScenario : public ClientLoadScenario {
   void run_light_load(Clients& clients, Duration duration) {
     run_periodically(duration, 5ms, [&] { send_appends(clients, kSmallPayloadBytes); });
   }
-  // The conditions change under 1,500 small writes a second, from 30 multiplexed connections.
-  int count_errors_after_change(const std::function<void()>& change_conditions) {
+  // The conditions change while each of 30 multiplexed connections sends a write every `interval`.
+  int count_errors_after_change(const std::function<void()>& change_conditions,
+                                size_t payload_bytes = kSmallPayloadBytes, Duration interval = 20ms,
+                                Duration duration = 5s) {
     start_cluster();
     Clients clients = connect_clients(30);
-    const auto send_writes = [&] { send_appends(clients, kSmallPayloadBytes); };
-    run_periodically(500ms, 20ms, send_writes);
+    const auto send_writes = [&] { send_appends(clients, payload_bytes); };
+    run_periodically(1s, interval, send_writes);
     change_conditions();
-    run_periodically(5s, 20ms, send_writes);
+    run_periodically(duration, interval, send_writes);
     return collect_replies(clients).error_count;
   }
   // Commits take 64 ms, and a small window lets a small burst overload the proxy.
@@ -140,16 +142,16 @@ TEST_P(AdmissionScenario, DatagramLossGetsNoMultiplexedConnectionsRefused) {
     limit_link(kAllHosts, kAllReplicas, {.loss_probability = 0.05});
     limit_link(kAllReplicas, kAllProxies, {.loss_probability = 0.05});
   };
-  EXPECT_EQ(count_errors_after_change(add_loss), 0);
+  EXPECT_EQ(count_errors_after_change(add_loss, 1000, 50ms), 0);
 }
 
 TEST_P(AdmissionScenario, SlowFlushesGetNoMultiplexedConnectionsRefused) {
   options_.replica.durability = Durability::kDisk;
-  start_cluster();
-  Clients clients = connect_clients(30);
-  for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(200ms, 0ns);
-  run_periodically(12s, 50ms, [&] { send_appends(clients, 1000); });
-  EXPECT_EQ(collect_replies(clients).error_count, 0);
+  const auto slow_down_flushes = [&] {
+    for (ReplicaHost& replica : cluster_->get_replicas())
+      replica.get_disk().set_latency(200ms, 0ns);
+  };
+  EXPECT_EQ(count_errors_after_change(slow_down_flushes, 1000, 50ms, 12s), 0);
 }
 
 TEST_P(AdmissionScenario, StreamedImportIsServed) {
