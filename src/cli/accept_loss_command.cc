@@ -182,6 +182,8 @@ Result<ReviewedPlan> review_plan(const AcceptLossArguments& arguments, const Mem
   CIDREL_ASSIGN_OR_RETURN(LossPlan plan, compute_plan(client, config, statuses));
   const ReplicaIndex source = get_plan_source(config, plan);
   CIDREL_RETURN_IF_ERROR(check_omitted_members(survey, config, statuses));
+  CIDREL_RETURN_IF_ERROR(
+      check_commits_are_kept(survey, config.replicas[source], *statuses[source]));
   print_plan(config, statuses, source);
   CIDREL_RETURN_IF_ERROR(check_checkpoint_is_usable(config, damages, source));
   CIDREL_ASSIGN_OR_RETURN(

@@ -96,7 +96,6 @@ ReplicaStatus predict_forced_status(ReplicaStatus status, const Membership& forc
   status.view = make_first_view(get_epoch(status.view), forced.get_generation());
   status.state = ReplicaState::kRecovering;
   status.disk_state = DiskState::kIncomplete;
-  status.awaited_shutdown_peers = 0;
   return status;
 }
 

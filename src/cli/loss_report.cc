@@ -23,9 +23,11 @@ void print_archive_losses(const Config& config, const ReplicaStatus& kept) {
   }
   for (const auto& [id, last_position] : *logs) {
     // Once the kept log is archived, it covers those of its predecessors' writes that are valid.
-    const bool is_superseded =
-        logs->contains(kept.lineage.id.value) && (id == 0 || kept.lineage.replaces_log({id}));
-    if (is_superseded || last_position <= kept.commit_position) continue;
+    const bool is_predecessor = id == 0 || kept.lineage.replaces_log({id});
+    if (is_predecessor && logs->contains(kept.lineage.id.value)) continue;
+    // Any other log has writes of its own at the same positions.
+    if ((is_predecessor || id == kept.lineage.id.value) && last_position <= kept.commit_position)
+      continue;
     fmt::print(
         "The archive holds the writes through position {} of the log {:016x}, and it would give up "
         "those that it does not keep. `cidrel restore --archive-of` with that --log-id recovers "
@@ -160,6 +162,36 @@ Status check_omitted_members(const MemberSurvey& survey, const Config& config,
     }
   }
   return outcome;
+}
+
+Status check_commits_are_kept(const MemberSurvey& survey, const NodeConfig& source,
+                              const ReplicaStatus& kept) {
+  AdminClient& client = survey.get_admin_client();
+  for (const SurveyedMember& member : survey.get_members()) {
+    const std::optional<ReplicaStatus>& status = member.status;
+    // An accepted loss has given up what an earlier epoch has committed.
+    if (!status || member.config.name == source.name || status->commit_point == LogIndex{} ||
+        status->commit_point > kept.last_index ||
+        get_epoch(status->last_normal_view) < get_epoch(kept.last_normal_view) ||
+        (status->lineage.get_stable_id() != kept.lineage.get_stable_id() &&
+         !kept.lineage.replaces_log(status->lineage.id))) {
+      continue;
+    }
+    CIDREL_ASSIGN_OR_RETURN(const Hash128 hash,
+                            fetch_log_hash(client, member.config, status->commit_point));
+    const Result<Hash128> kept_hash =
+        fetch_log_hash(client, source, status->commit_point, /*may_read_disk=*/true);
+    // If the source has released that entry, only the member's own comparison is left.
+    if (kept_hash ? *kept_hash == hash : status->state != ReplicaState::kDiverged) continue;
+    return make_error(
+        "nothing was changed: {0} has committed other entries than {1} through index {2}, so disks "
+        "were rolled back; they have executed the positions {3} and {4}. To keep the log of {0}, "
+        "move the other data directories away, restart all, and name it in --voters if it is a "
+        "learner. To give its writes up, stop it",
+        member.config.name, source.name, status->commit_point, status->commit_position,
+        kept.commit_position);
+  }
+  return {};
 }
 
 void print_losses(const MemberSurvey& survey, const ReplicaStatuses& statuses, ReplicaIndex source,

@@ -35,6 +35,11 @@ Status check_checkpoint_is_usable(const Config& config, const CheckpointDamages&
 Status check_omitted_members(const MemberSurvey& survey, const Config& config,
                              const ReplicaStatuses& statuses);
 
+// Fails if a member has committed a prefix that the log of `source` contradicts. Indexes cannot
+// rank two such logs, since reads take indexes too.
+Status check_commits_are_kept(const MemberSurvey& survey, const NodeConfig& source,
+                              const ReplicaStatus& kept);
+
 // Prints what resuming from `source` keeps and gives up. `commit_point` is that of the LossPlan.
 void print_losses(const MemberSurvey& survey, const ReplicaStatuses& statuses, ReplicaIndex source,
                   LogIndex commit_point);

@@ -24,10 +24,12 @@ bool is_same_or_later_log(const ReplicaStatus& successor, const ReplicaStatus& s
 
 }  // namespace
 
-Result<Hash128> fetch_log_hash(AdminClient& client, const NodeConfig& replica, LogIndex index) {
-  CIDREL_ASSIGN_OR_RETURN(
-      const nlohmann::json hash,
-      client.call(replica, "get_log_hash", {{"index", index.value}}, kActionStatusTimeout));
+Result<Hash128> fetch_log_hash(AdminClient& client, const NodeConfig& replica, LogIndex index,
+                               bool may_read_disk) {
+  CIDREL_ASSIGN_OR_RETURN(const nlohmann::json hash,
+                          client.call(replica, "get_log_hash",
+                                      {{"index", index.value}, {"may_read_disk", may_read_disk}},
+                                      kActionStatusTimeout));
   return Hash128{.low = hash.value("low", uint64_t{0}), .high = hash.value("high", uint64_t{0})};
 }
 

@@ -58,7 +58,9 @@ class MemberSurvey {
   std::vector<SurveyedMember> non_members_;  // The other replicas of the file.
 };
 
-// Returns the hash of the log of `replica` through `index`, which must be in its memory.
-Result<Hash128> fetch_log_hash(AdminClient& client, const NodeConfig& replica, LogIndex index);
+// Returns the hash of the log of `replica` through `index`, which must be in its memory,
+// or with `may_read_disk` in its write-ahead log. That read blocks the replica.
+Result<Hash128> fetch_log_hash(AdminClient& client, const NodeConfig& replica, LogIndex index,
+                               bool may_read_disk = false);
 
 }  // namespace cidrel

@@ -177,8 +177,16 @@ class ReplicaService final : public NodeService {
   }
 
   Result<json> get_log_hash(const json& request) {
-    CIDREL_ASSIGN_OR_RETURN(const Hash128 hash, node_.get_replica().get_log_hash(
-                                                    LogIndex{request.at("index").get<uint64_t>()}));
+    const LogIndex index{request.at("index").get<uint64_t>()};
+    const Replica& replica = node_.get_replica();
+    Hash128 hash;
+    if (request.value("may_read_disk", false) && index < replica.get_log().get_base_index()) {
+      CIDREL_ASSIGN_OR_RETURN(const LogPage page,
+                              node_.get_stored_log().read_page(index + 1, index + 1, 1));
+      hash = page.range.previous.hash;
+    } else {
+      CIDREL_ASSIGN_OR_RETURN(hash, replica.get_log_hash(index));
+    }
     return json{{"low", hash.low}, {"high", hash.high}};
   }
 

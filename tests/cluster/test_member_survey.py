@@ -2,11 +2,13 @@
 
 import os
 import shutil
+import time
 
 import pytest
 
 from harness import is_process_running, wait_until
 from reboots import power_off_replicas
+from test_commit_witnesses import SHAPE, commit_after_snapshot, roll_back_voters, try_append
 from test_membership import list_names, start_with_learners
 from test_old_disks import roll_back_in_place
 
@@ -161,3 +163,67 @@ def test_confirmed_loss_keeps_all_that_the_shown_plan_keeps(start_cluster):
     assert_refusal(cluster, "the plan that was shown keeps", "accept-loss", "--confirm-data-loss")
     cluster.run_with_config("accept-loss", check=False)
     cluster.run_with_config("accept-loss", "--confirm-data-loss")
+
+
+@pytest.mark.parametrize("options", [(), ("--voters", ",".join(list_names(3, 0, 1)))])
+def test_accept_loss_refuses_while_a_learner_has_committed_other_entries(start_cluster, options):
+    cluster = start_cluster(*SHAPE)
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    commit_after_snapshot(cluster)
+    wait_until(lambda: cluster.get_node_status(LEARNER)["commit_position"] == 4)
+    last_index = cluster.get_node_status(LEARNER)["last_index"]
+    cluster.stop_node(LEARNER)
+    roll_back_voters(cluster)
+    for number in range(last_index):
+        wait_until(lambda: try_append(cluster, number))
+    start_replicas(cluster, [LEARNER])
+    wait_until(lambda: sum(cluster.get_node_status(name)["disk_state"] == "incomplete"
+                           for name in VOTERS) >= 2)
+    assert_refusal(cluster, f"{LEARNER} has committed other entries", "accept-loss",
+                   "--confirm-data-loss", *options)
+
+    cluster.kill_nodes(LEARNER)
+    replace_disks(cluster, VOTERS)
+    start_replicas(cluster, [LEARNER])
+    wait_until(lambda: cluster.run_with_config(
+        "accept-loss", "--confirm-data-loss", "--voters", ",".join(list_names(3, 0, 1)),
+        check=False).returncode == 0)
+    wait_until(lambda: cluster.get_node_status("replica-0")["commit_position"] == 4)
+
+
+def test_takeover_refuses_a_voter_that_awaits_its_shutdown_peer(start_cluster):
+    cluster = start_with_learners(start_cluster, 2)
+    cluster.kill_nodes("replica-1")
+    time.sleep(1)  # Until then, replica-2 may consider it connected.
+    commit_credit(cluster, 1, list_names(0, 2, 3, 4))
+    cluster.stop_node("replica-2")
+    cluster.kill_nodes("replica-0")
+    start_replicas(cluster, ["replica-2"])
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss",
+                                     "--voters", ",".join(list_names(2, 3, 4)), check=False)
+    assert result.returncode == 1 and "replica-2 first needs a replica" in result.stderr
+
+
+def test_plan_names_a_shorter_archived_log_that_the_kept_one_never_knew(start_cluster, tmp_path):
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    cluster = start_cluster(*SHAPE, f"--set=log.archive_dir={archive}")
+    commit_credit(cluster, 1, VOTERS)
+    cluster.kill_nodes("replica-2")
+    for position in 2, 3, 4:
+        commit_credit(cluster, position, VOTERS[:2])
+    cluster.stop_node("replica-0")
+    cluster.kill_nodes("replica-1")
+    shutil.rmtree(cluster.get_data_directory("replica-1"))
+    start_replicas(cluster, VOTERS[1:])
+    cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    for request_id in "archived", "checkpointed":
+        wait_until(lambda: try_append(cluster, request_id))
+    log_id = cluster.get_node_status("replica-2")["log_id"]
+    wait_until(lambda: any(log_id in str(path) for path in archive.rglob("*.segment")))
+    cluster.kill_nodes("proxy-0")
+    replace_disks(cluster, VOTERS[1:])
+    start_replicas(cluster, VOTERS[:1])
+    wait_until(lambda: cluster.get_node_status("replica-0")["commit_position"] == 4)
+    assert f"of the log {log_id}" in cluster.run_with_config("accept-loss", check=False).stdout

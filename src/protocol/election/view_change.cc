@@ -291,8 +291,9 @@ bool ViewChange::has_all_logs(ReplicaMask members) const {
   const ReplicaMask empty_peers = context_.peers.select([&](const Peer& peer) {
     return peer.has_answered && peer.is_alive(context_.now.monotonic) && peer.lacks_log;
   });
+  const ReplicaMask old_copies = context_.peers.select(std::mem_fn(&Peer::has_missed_generation));
   return members == all || ((members | empty_peers) == all &&
-                            count_replicas(members) > context_.quorums.get_majority());
+                            count_replicas(members | old_copies) > context_.quorums.get_majority());
 }
 
 // Unsynced entries that only some members hold must be copied to a majority before the view can

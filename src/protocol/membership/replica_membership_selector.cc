@@ -300,6 +300,7 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::find_sibling_takeov
     MonotonicTime now, const LocalMember& own, bool is_in_use, Reports reports) {
   const auto replaces_renewed_log = [&](const MembershipReport& report) {
     return get_epoch(report.log.view) > get_epoch(own.view) &&
+           !report.log.lineage.replaces_log(own.lineage.get_stable_id()) &&
            std::ranges::any_of(own.lineage.replaced_ids, [&](LogId id) {
              const RenewalPoint* point = own.lineage.find_renewal_point(id);
              return point != nullptr && get_epoch(point->view) == get_epoch(own.view) &&

@@ -133,6 +133,7 @@ DiskMarks::DiskClassification DiskMarks::classify_copy() const {
   for_each_replica(answered, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     const Heartbeat& heartbeat = peer.heartbeat;
+    disk_count += peer.has_missed_generation;
     if (!peer.is_participating() && heartbeat.state != ReplicaState::kRestarting) return;
     ++disk_count;
     participant_count += peer.is_participating() && !is_copied_disk(heartbeat.disk_state);

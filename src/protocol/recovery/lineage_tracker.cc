@@ -1,5 +1,6 @@
 #include "protocol/recovery/lineage_tracker.h"
 
+#include "protocol/types/generation.h"
 #include "protocol/types/log_description.h"
 
 namespace cidrel {
@@ -45,6 +46,11 @@ bool LineageTracker::record_heartbeat(ReplicaIndex source, const Heartbeat& hear
   peers_[source].lacks_log =
       heartbeat.state == ReplicaState::kDiverged || heartbeat.state == ReplicaState::kRecovering ||
       (!is_same_log && heartbeat.lineage.get_stable_id() != own.get_stable_id());
+  peers_[source].has_missed_generation =
+      heartbeat.state == ReplicaState::kRecovering && heartbeat.last_index != LogIndex{} &&
+      heartbeat.lineage.get_stable_id() == own.get_stable_id() &&
+      get_epoch(heartbeat.commit_view) == get_epoch(context_.get_view()) &&
+      get_generation(heartbeat.commit_view) < get_generation(context_.get_view());
   // A follower installs a view only after its leader's heartbeat, so it stores this first.
   if (own.is_renewal_pending() && is_same_log &&
       get_renewal_rank(heartbeat.lineage) > get_renewal_rank(own)) {

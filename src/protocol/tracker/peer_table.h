@@ -24,6 +24,9 @@ struct Peer {
   bool was_known_before_bootstrap = false;
   // Its disk is empty, incomplete or of an unrelated log, so it will send no log to a view change.
   bool lacks_log = false;
+  // Its disk is incomplete, but has entries of an earlier generation, as a copy that missed a seal
+  // does. A renewal counts it as an old copy, not as a lost disk.
+  bool has_missed_generation = false;
   DelayEstimator round_trip;
   StandingDelay standing_round_trip;
   MonotonicTime last_echo_time;       // When a heartbeat last echoed a newer one of this replica.

@@ -514,6 +514,47 @@ TEST_P(AbandonedWriteScenario, OldVoterSavesTheCommittedWritesThatItCannotExecut
     ASSERT_TRUE(writes.find(fmt::format("\"credit-{}\"", credit)) != writes.npos) << credit;
 }
 
+class TrimmedWriteScenario : public AbandonedWriteScenario {
+ protected:
+  // The old voters keep the first of the credits 4 to 1003 only in the archive.
+  void abandon_trimmed_credits() {
+    options_.has_archive = true;
+    options_.replica.history.retention_bytes = 1;
+    verifies_history_ = false;
+    start_with_learners(3);
+    for (const HostIndex host : {3, 4, 5}) get_replica(host).crash();
+    commit_credits(0, "account", 1000);
+    wait_until("a trimmed history",
+               [&] { return get_replica(0).collect_metrics().at("history_first_position") > 100; });
+    get_network().isolate_hosts(get_replica_mask(0, 1, 2) | get_proxy_mask(0));
+    cluster_->start_all();
+    ASSERT_TRUE(operator_->force_voters({3, 4, 5}));
+  }
+
+  std::string read_writes_after_return() {
+    get_network().remove_all_rules();
+    wait_until("replica 0 to drop its state",
+               [&] { return get_replica(0).get_status().commit_position < Position{1000}; });
+    return read_abandoned_writes(0);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, TrimmedWriteScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(TrimmedWriteScenario, OldVoterSavesThemFromTheArchive) {
+  abandon_trimmed_credits();
+  const std::string writes = read_writes_after_return();
+  EXPECT_EQ(std::ranges::count(writes, '\n'), 1000);
+  EXPECT_TRUE(writes.starts_with(R"({"position":4,)"));
+}
+
+TEST_P(TrimmedWriteScenario, OldVoterNamesThePositionsThatItCannotRead) {
+  abandon_trimmed_credits();
+  cluster_->set_archive_mounted(get_replica_mask(0), false);
+  EXPECT_TRUE(read_writes_after_return().starts_with(R"({"omitted_positions":[4,)"));
+}
+
 TEST_P(AbandonedWriteScenario, OldVoterComparesEntriesWithASourceThatLacksTheBranchesMethod) {
   cut_off_voters();
   commit_credits(0, "account", 2);
@@ -670,6 +711,18 @@ TEST_P(AbsentVoterScenario, CopiedDiskEntersIncomplete) {
   get_replica(2).restore_disk(get_replica(2).get_disk().copy_image(),
                               RestoreEvidence::kInodeNumbers);
   expect_disk_state(DiskState::kIncomplete);
+}
+
+TEST_P(AbsentVoterScenario, MovedClusterResumesAlthoughOneCopyMissedAChange) {
+  start_with_learners(0);
+  commit_changes_without_replica_2(1);
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    replica.crash();
+    replica.restore_disk(replica.get_disk().copy_image(), RestoreEvidence::kInodeNumbers);
+  }
+  cluster_->start_all();
+  wait_for_new_log();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 5);
 }
 
 TEST_P(AbsentVoterScenario, VoterWithAnEmptyLogEntersBesideARestartedOneWithoutACheckpoint) {

@@ -238,6 +238,39 @@ TEST_P(RenewalScenario, CrashesDuringAnUpgradeLoseNothing) {
   ASSERT_TRUE(workload_->require_progress(100, 5s));
 }
 
+TEST_P(RenewalScenario, ReplicaRestartsJustAfterItHasLeftItsOwnPendingLogId) {
+  start_cluster();
+  wait_for_new_log_id();
+  start_load_without_log_reads(3);
+  crash_with_derived_lineage();
+  workload_->stop();
+  // No view change completes, so each ID stays pending.
+  const RuleId rule = get_network().add_rule({.types = kMessageTypes<ViewChangeLog>});
+  const auto get_pending_id = [&](ReplicaIndex index) {
+    const LogLineage lineage = get_replica(index).get_status().lineage;
+    return lineage.is_renewal_pending() ? lineage.id : LogId{};
+  };
+  // Two groups draw an ID each, and have time to store it.
+  std::vector<LogId> pending_ids;
+  for (const auto& group : {std::array{0, 1, 2}, std::array{2, 3, 4}}) {
+    const DiskImage shared_disk = get_replica(2).get_disk().copy_image();
+    for (const ReplicaIndex index : group) get_replica(index).start();
+    world_.run_for(1s);
+    pending_ids.push_back(get_pending_id(group[1]));
+    for (const ReplicaIndex index : group) get_replica(index).crash();
+    get_replica(2).restore_disk(shared_disk);
+  }
+  ASSERT_NE(pending_ids[0], pending_ids[1]);
+  cluster_->start_all();
+  wait_until("one pending ID", [&] { return get_pending_id(1) == get_pending_id(3); });
+  world_.run_for(2ms);
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  get_network().remove_rule(rule);
+  cluster_->start_all();
+  wait_for_new_log_id();
+  wait_for_complete_disks();
+}
+
 TEST_P(RenewalScenario, EachRestoreOfTheSameSnapshotsGetsAnotherLogId) {
   restore_snapshots();
   commit_credits(0, "alice", 2);

@@ -120,6 +120,33 @@ TEST_F(ReplicaMembershipSelectorTest, LeavesAServingLogOnlyForAnEstablishedSucce
   EXPECT_EQ(evaluate_discovery({unrelated}), std::nullopt);
 }
 
+TEST_F(ReplicaMembershipSelectorTest, LearnerOfARenewedLogWaitsForItsOwnSuccessor) {
+  const LogLineage renewed = make_renewed_report(15).log.lineage;
+  MembershipReport takeover = make_takeover_report(true);
+  takeover.log.lineage.id = make_log_id(3 << 3);
+  takeover.log.lineage.replaced_ids = {renewed.id, kOriginalId};
+  const View view = make_first_view(0, 2);
+  const LocalMember own{takeover.membership, renewed, log_, view, view, view, DiskState::kLearner};
+  EXPECT_FALSE(selector_.evaluate_discovery(now_, own, {&takeover, 1}));
+}
+
+TEST_F(ReplicaMembershipSelectorTest, StopsForUnknownAnnouncedVotersOnlyIfTwoMembersAreSilent) {
+  const auto announce_and_discover = [&](const Membership& announced, size_t answer_count) {
+    std::vector<MembershipReport> reports(answer_count, make_own_report());
+    for (size_t index = 0; index < answer_count; ++index)
+      reports[index].log.name = membership_.list_members()[index].name;
+    selector_.record_announcement(now_, describe_member(), announced);
+    EXPECT_EQ(evaluate_discovery(reports), std::nullopt);
+    now_ += 4s;
+    return evaluate_discovery({make_own_report()});
+  };
+  Membership announced = make_takeover_report(true).membership;
+  EXPECT_EQ(announce_and_discover(announced, 1), std::nullopt);  // A clone has the same names.
+  for (Member& voter : announced.voters) voter.name += "-new";
+  EXPECT_EQ(announce_and_discover(announced, 3), std::nullopt);
+  EXPECT_EQ(announce_and_discover(announced, 2), Action::kStop);
+}
+
 TEST_F(ReplicaMembershipSelectorTest, EmptyDiskWithTheMembershipOfACloneProvesNoTakeover) {
   const Membership membership = make_takeover_report(true).membership;
   EXPECT_EQ(evaluate_discovery({{membership, {.name = "e"}}}), std::nullopt);
