@@ -21,6 +21,7 @@ Views, entries, incarnations and promises all stay, so to the protocol a change 
 change keeps fast commits. That view change also decides the ID. Its leader records the renewal point, and a follower stores it
 no later than the view. A commit therefore implies a majority whose ID is final. Before that the ID is pending: replicas may
 leave it, and no checkpoint, archive object or `identity.lineage` names it. A copy of a pending disk draws another.
+`ReplicaRestartsJustAfterItHasLeftItsOwnPendingLogId` covers the restart that an earlier version refused.
 
 A legitimate late replica cannot have a commit point beyond the renewal point, or have been normal in its view or a later one.
 A disk that does comes from the abandoned history, and stops.
@@ -43,6 +44,4 @@ checks, and an idle log with 8 predecessors adds its archive fork without waitin
 ## What remains
 
 - A move changes the ID although nothing was lost. Publishing the renewal's position would let consumers continue by themselves.
-- A replica that joins a sibling may already have named its own ID in a checkpoint or in `identity.lineage`. A restart before it
-  replaces them is refused.
 - An abandoned disk that ran on without a commit or a view change passes as a late one. Its disk marks can make a peer recover.

@@ -24,7 +24,7 @@ The decisions are in `ReplicaMembershipSelector` and `ProxyMembershipSelector`, 
 
 ## What remains
 
-- A cut-off region serves until its first discovery after the reconnection, within about a second. If every member that it
-  knows has been replaced by one at another address, it never finds the successor.
+- A cut-off region serves until its first discovery after the reconnection, within about a second. If it has no address of
+  that log, see [outdated members](outdated-members.md).
 - A renewal and a log that has kept its majority both serve, under different IDs. A new proxy takes the renewal.
 - A node of release 0.4.0 still adopts by the old rule, and may pass a wrong generation on.

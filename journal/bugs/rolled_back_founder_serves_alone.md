@@ -13,5 +13,5 @@
 - **Cost:** A sole voter whose file has a table of a non-member needs an operator after a reboot. An unreachable learner
   delays its start by 0.5 s.
 - **Test:** `test_rebooted_sole_voter_waits_while_its_file_has_further_replicas`. It fails with release 0.4.0.
-- **Rejected:** Waiting for stored learners too. A disk that returns to a time between `member add` and `set-voters`
+- **Rejected at first, and [built later](../outdated-members.md):** Waiting for stored learners too. A disk that returns to a time between `member add` and `set-voters`
   equals that of a healthy sole voter whose learners are down, and a learner must never stop commits.
