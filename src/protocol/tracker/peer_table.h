@@ -61,8 +61,8 @@ struct Peer {
     constexpr int kHeartbeatsPerRoundTrip = 8;
     if (!is_alive(now) || !has_answered || !heartbeat.echo) return 0ns;
     // An echo's age also includes the heartbeat intervals of both replicas.
-    const Duration round_trip = now - heartbeat.echo->sent - 2 * kIdleHeartbeatInterval;
-    return std::clamp(round_trip / kHeartbeatsPerRoundTrip, 0ns, kIdleHeartbeatInterval * 4 / 5);
+    const Duration echo_age = now - heartbeat.echo->sent - 2 * kIdleHeartbeatInterval;
+    return std::clamp(echo_age / kHeartbeatsPerRoundTrip, 0ns, kIdleHeartbeatInterval * 4 / 5);
   }
   // Whether to replace the peer's token for a message that echoes this replica's heartbeat of
   // `echoed_time`. Only a peer that takes no part asks for that. An older message is a delayed one,
