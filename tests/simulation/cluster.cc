@@ -6,6 +6,7 @@
 #include "check/checker.h"
 #include "check/resp.h"
 #include "history/object_store/object_store.h"
+#include "protocol/membership/membership_relation.h"
 #include "protocol/recovery/loss_acceptance.h"
 #include "simulation/feed_checker.h"
 #include "simulation/message_text.h"
@@ -175,9 +176,14 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
   if (get_epoch(plan->view) <= std::exchange(environment_.epoch, get_epoch(plan->view))) {
     invariants_.emplace(world_);
   }
+  const Membership membership = get_membership();
   return std::ranges::all_of(voters, [&](MemberSlot voter) {
     if (contains_replica(unreachable, voter)) return true;
     world_.run_for(world_.get_random().draw_log_uniform(10us, 5ms));
+    // A member may have left a forced generation again, so the command sends it with the plan.
+    if (is_provisional(membership) &&
+        !replicas_[voter].get_membership().is_same_generation(membership))
+      replicas_[voter].force_membership(membership, *plan);
     return replicas_[voter].accept_loss(*plan);
   });
 }
@@ -260,8 +266,11 @@ Bytes Cluster::read_log(Position start, bool includes_times) {
     if (reader.is_ok()) {
       entries += reader.get_remainder();
       entry_count += count;
-    } else if (check::get_error_code(reply) != "TIMEOUT" || world_.get_time() > deadline) {
+    } else if (const ByteView code = check::get_error_code(reply);
+               (code != "TIMEOUT" && code != "OVERLOADED") || world_.get_time() > deadline) {
       world_.report_violation("LOG.READ from position {} returned {}", entry_count + 1, reply);
+    } else {
+      world_.run_for(1ms);
     }
   }
   return entries;
