@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 #include <thread>
 
 #include "backup/backup.h"
@@ -32,14 +33,23 @@ struct BackupArguments {
 
 class ConfiguredReplicas final : public PeerRpcClient {
  public:
-  ConfiguredReplicas(const Config& config, RpcClient& client) : config_(config), client_(client) {}
+  ConfiguredReplicas(const Config& config, RpcClient& client) : config_(config), client_(client) {
+    client.limit_packet_size(config.network.datagram_bytes);
+  }
+  // A link may drop large packets silently, so the first timeout is followed by the smallest ones.
   Result<Bytes> call(ReplicaIndex replica, std::string_view method, ByteView request) override {
-    return client_.call(config_.replicas[replica].address, method, request, 15s);
+    const bool had_timeout = has_timeout_;
+    Result<Bytes> response = client_.call(config_.replicas[replica].address, method, request, 15s);
+    if (response || response.get_error().error_number != ETIMEDOUT || had_timeout) return response;
+    client_.limit_packet_size(kMinDatagramBytes);
+    has_timeout_ = true;
+    return call(replica, method, request);
   }
 
  private:
   const Config& config_;
   RpcClient& client_;
+  std::atomic<bool> has_timeout_ = false;
 };
 
 // A replica that has other voters than `config` counts as unreachable, and sets `has_other_voters`.

@@ -40,6 +40,7 @@ class RpcChannel {
   uint64_t count_written_bytes() {
     return BIO_number_written(SSL_get_wbio(stream_.native_handle()));
   }
+  uint64_t count_read_bytes() { return BIO_number_read(SSL_get_rbio(stream_.native_handle())); }
 
   asio::awaitable<void> perform_handshake(asio::ssl::stream_base::handshake_type side);
   // The key that the handshake used.

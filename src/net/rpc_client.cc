@@ -3,6 +3,8 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
+#include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -32,6 +34,13 @@ constexpr Duration kMaxIdleTime = 2s;
 // acknowledgment and the shortest retransmission timeout, both 200 ms.
 constexpr Duration kAcknowledgmentTimeout = 250ms;
 
+// A response that brings this much within a timeout is arriving over a slow link. Repeating its
+// call would never complete it. The first such call fails, so that its caller can try a faster
+// peer, and each failure doubles the number of timeouts that later calls to that address may take.
+constexpr uint64_t kMinProgressBytes = 16 << 10;
+constexpr uint32_t kMaxExtensionCount = 15;
+constexpr Duration kSlowLinkRetention = 2min;
+
 // The TCP header without options, less the UDP header.
 constexpr size_t kExtraHeaderBytes = 20 - 8;
 // Linux refuses a larger TCP_MAXSEG.
@@ -51,9 +60,13 @@ class Connection {
   bool is_usable() const { return is_usable_; }
   bool is_expired(MonotonicTime now) const { return now - response_time_ > kMaxIdleTime; }
 
+  // While the response is arriving at the deadline, it continues for as long as `extend_call`
+  // returns.
   Result<Bytes> call(const std::string& address, std::string_view method, ByteView label_suffix,
-                     ByteView request, MonotonicTime deadline) {
+                     ByteView request, MonotonicTime deadline,
+                     const std::function<Duration()>& extend_call) {
     is_usable_ = false;
+    uint64_t read_bytes = channel_.count_read_bytes();
     std::optional<Result<Bytes>> response;
     asio::co_spawn(io_context_,
                    exchange_frames(address, method, Bytes(method).append(label_suffix), request),
@@ -72,6 +85,10 @@ class Connection {
     if (!response && !is_dropped) {
       io_context_.run_for(deadline - read_monotonic_time());
       if (!response) io_context_.run_for(kExtraRoundTripCount * get_round_trip());
+      while (!response && channel_.count_read_bytes() >= read_bytes + kMinProgressBytes) {
+        read_bytes = channel_.count_read_bytes();
+        io_context_.run_for(extend_call());
+      }
     }
     if (response) return *std::move(response);
     is_cancelled_ = true;
@@ -171,22 +188,53 @@ class RpcClient::Implementation {
     if (std::exchange(max_segment_bytes_, size) != size) idle_connections_.clear();
   }
 
+  void stop_extending_calls() { may_extend_calls_ = false; }
+
   Result<Bytes> call(const std::string& address, std::string_view method, ByteView label_suffix,
-                     ByteView request, MonotonicTime deadline) {
+                     ByteView request, Duration timeout) {
+    const MonotonicTime deadline = read_monotonic_time() + timeout;
+    const uint32_t max_extension_count = get_max_extension_count(address);
+    uint32_t extension_count = 0;
+    const std::function<Duration()> extend_call = [&] {
+      const bool is_extended = may_extend_calls_ && extension_count++ < max_extension_count;
+      record_slow_link(address, is_extended ? max_extension_count : 2 * max_extension_count + 1);
+      return is_extended ? timeout : 0ns;
+    };
     std::unique_ptr<Connection> connection = take_idle_connection(address);
     Result<Bytes> response;
-    if (connection) response = connection->call(address, method, label_suffix, request, deadline);
+    if (connection)
+      response = connection->call(address, method, label_suffix, request, deadline, extend_call);
     if (!connection || (!connection->is_usable() && read_monotonic_time() < deadline)) {
       CIDREL_ASSIGN_OR_RETURN(const SocketAddress resolved,
                               resolver_.resolve_address(address, deadline));
       connection = create_connection(resolved);
-      response = connection->call(address, method, label_suffix, request, deadline);
+      response = connection->call(address, method, label_suffix, request, deadline, extend_call);
     }
     if (connection->is_usable()) keep_idle_connection(address, std::move(connection));
     return response;
   }
 
  private:
+  struct SlowLink {
+    uint32_t max_extension_count = 0;
+    MonotonicTime expiry_time;
+  };
+
+  uint32_t get_max_extension_count(const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    const MonotonicTime now = read_monotonic_time();
+    std::erase_if(slow_links_, [&](const auto& entry) { return entry.second.expiry_time < now; });
+    const auto entry = slow_links_.find(address);
+    return entry == slow_links_.end() ? 0 : entry->second.max_extension_count;
+  }
+
+  void record_slow_link(const std::string& address, uint32_t extension_count) {
+    const std::lock_guard lock(mutex_);
+    SlowLink& link = slow_links_[address];
+    link = {std::clamp(extension_count, link.max_extension_count, kMaxExtensionCount),
+            read_monotonic_time() + kSlowLinkRetention};
+  }
+
   std::unique_ptr<Connection> create_connection(const SocketAddress& address) {
     const std::lock_guard lock(mutex_);
     return std::make_unique<Connection>(*tls_context_, key_ring_, address, max_segment_bytes_);
@@ -215,6 +263,8 @@ class RpcClient::Implementation {
   std::shared_ptr<const KeyRing> key_ring_;
   int max_segment_bytes_ = 0;
   std::multimap<std::string, std::unique_ptr<Connection>> idle_connections_;
+  std::map<std::string, SlowLink> slow_links_;  // By address.
+  std::atomic<bool> may_extend_calls_ = true;
 };
 
 RpcClient::RpcClient(const KeyRing& key_ring, ByteView caller_settings)
@@ -231,6 +281,8 @@ void RpcClient::limit_packet_size(size_t datagram_bytes) {
   implementation_->limit_packet_size(datagram_bytes);
 }
 
+void RpcClient::stop_extending_calls() { implementation_->stop_extending_calls(); }
+
 Result<Bytes> RpcClient::call(const std::string& address, std::string_view method, ByteView request,
                               Duration timeout) {
   if (request.size() > kMaxRpcBytes) {
@@ -238,8 +290,7 @@ Result<Bytes> RpcClient::call(const std::string& address, std::string_view metho
                              request.size(), method, address, kMaxRpcBytes);
   }
   try {
-    return implementation_->call(address, method, label_suffix_, request,
-                                 read_monotonic_time() + timeout);
+    return implementation_->call(address, method, label_suffix_, request, timeout);
   } catch (const boost::system::system_error& error) {
     // Asio throws when the process is out of descriptors.
     return make_system_error(error.code().value(), "cannot create a connection to {}", address);

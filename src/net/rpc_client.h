@@ -27,8 +27,12 @@ class RpcClient {
   // default, TCP stalls on a link that silently drops packets below the interface's MTU.
   void limit_packet_size(size_t datagram_bytes);
 
+  // From now on, no call continues for another timeout.
+  void stop_extending_calls();
+
   // Blocks for at most `timeout`, which includes the resolution of a host name in `address`
-  // ("host:port"), plus 16 round trips of the connection.
+  // ("host:port"), plus 16 round trips of the connection. But once a call has timed out while its
+  // response was arriving, calls to that address may take up to 16 timeouts while theirs arrive.
   // A handler's Error is returned unchanged, with its error_number. Any other Error names `address`
   // and has an error_number, such as ECONNREFUSED or ETIMEDOUT. When an idle connection turns out
   // to be broken the request is sent again, so methods must tolerate a repeated call.

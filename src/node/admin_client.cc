@@ -34,9 +34,10 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const Config& config, K
   // An operator's host need not have this key, but a backup with a wrong one cannot be restored.
   if (Result<Bytes> key = load_request_id_key(config)) definition.request_id_key = *std::move(key);
   auto client = std::make_unique<AdminClient>(key_ring, list_cluster_settings(definition));
+  // A command does not probe its links, so it uses the packet size that passes all of them.
   for (RpcClient* rpc_client :
        {&client->rpc_client_, &client->diagnostic_client_, &client->proxy_client_}) {
-    rpc_client->limit_packet_size(config.network.datagram_bytes);
+    rpc_client->limit_packet_size(kMinDatagramBytes);
   }
   return client;
 }

@@ -88,7 +88,7 @@ Result<std::vector<MembershipReport>> fetch_reports_at_start(const Config& confi
   CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring,
                           load_cluster_key_ring(config, KeyScope::kCluster));
   RpcClient client(key_ring);
-  client.limit_packet_size(config.network.datagram_bytes);
+  client.limit_packet_size(kMinDatagramBytes);
   // The FaultInjector reports an unreadable file.
   const Result<FaultPlan> plan = config.enable_faults ? read_fault_file(config) : FaultPlan();
   return fetch_membership_reports(client, config, kDiscoveryTimeout, [&](const std::string& peer) {

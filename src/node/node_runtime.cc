@@ -223,6 +223,7 @@ class NodeRuntime::Implementation {
     });
     if (kind_ == NodeKind::kProxy) gate_->announce_exit();
     transport_->flush_messages();
+    replica_directory_->stop_extending_calls();
     rpc_server_->stop();
     if (exit_status_) {
       log_event(LogLevel::kInfo, "node_stopped", "stopped serving");

@@ -241,10 +241,7 @@ def test_s18_deposed_leader_rolls_back_without_a_restart(start_scenario):
 
 
 def test_s19_view_change_rebuilds_fast_commits_from_unsynced_logs(start_scenario):
-    # Every batch must go directly to all replicas. Under load, a small one would go to a zone
-    # relay, which needs the links that are cut here. Batches are small when the streams of two
-    # proxies share slots by chance, and skipped commands are submitted again.
-    scenario = start_scenario("deadline", "--set=protocol.forwarding_datagram_rate=1000000000")
+    scenario = start_scenario("deadline")
     cluster = scenario.cluster
     for name in FOLLOWERS:
         cluster.inject_fault("network", LEADER, name, "--loss", 1)

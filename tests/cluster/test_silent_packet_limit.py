@@ -31,6 +31,7 @@ def test_large_command_commits_over_a_link_that_silently_drops_large_packets(tmp
                                f"ip length > {max_packet_bytes} drop")
             wait_for_reply([2, b"ok"], "LOG.APPEND", "large", payload)
             wait_for_reply([[2, [b"LOG.APPEND", b"large", payload], [2, b"ok"]]], "LOG.READ", 2, 1)
+            assert cluster.get_status()["replica-0"]["reachable"]
         if max_packet_bytes < 1378:
             set_firewall_rules()
             wait_until(lambda: "of 1350 bytes pass again" in cluster.read_log("proxy-0"))

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <linux/filter.h>
+#include <poll.h>
 
 #include <deque>
 #include <filesystem>
@@ -31,6 +32,27 @@ asio::awaitable<void> send_request(RpcChannel& channel, ByteView request) {
   co_await channel.write_request("large_or_block", request);
 }
 
+// Forwards one connection at a time to `server`, and returns at most 32 KiB in each 20 ms.
+void forward_slowly(const std::stop_token& stop_token, int listener, const SocketAddress& server) {
+  Bytes buffer(32 << 10, '\0');
+  const auto forward_bytes = [&](const pollfd& source, const pollfd& destination) {
+    if (source.revents == 0) return true;
+    const ssize_t size = recv(source.fd, buffer.data(), buffer.size(), 0);
+    return size > 0 && send(destination.fd, buffer.data(), size, MSG_NOSIGNAL) == size;
+  };
+  while (!stop_token.stop_requested()) {
+    if (pollfd request{listener, POLLIN}; poll(&request, 1, 10) <= 0) continue;
+    const Descriptor caller(accept(listener, nullptr, nullptr));
+    const Descriptor callee(socket(AF_INET, SOCK_STREAM, 0));
+    ASSERT_EQ(connect(callee.get(), server.get_data(), server.get_size()), 0);
+    std::array<pollfd, 2> ends{{{caller.get(), POLLIN}, {callee.get(), POLLIN}}};
+    while (!stop_token.stop_requested() && poll(ends.data(), ends.size(), 10) >= 0 &&
+           forward_bytes(ends[0], ends[1]) && forward_bytes(ends[1], ends[0])) {
+      if (ends[1].revents != 0) std::this_thread::sleep_for(20ms);
+    }
+  }
+}
+
 class RpcTest : public testing::Test {
  protected:
   RpcTest() { start_server(get_ephemeral_address()); }
@@ -47,6 +69,7 @@ class RpcTest : public testing::Test {
     });
     server_->register_method("oversize", [](ByteView) { return Bytes(kMaxRpcBytes + 1, 'x'); });
     server_->register_method("large", [](ByteView) { return Bytes(kMaxRpcBytes, 'x'); });
+    server_->register_method("medium", [](ByteView) { return Bytes(2 << 20, 'x'); });
     server_->register_method("block", [this](ByteView) {
       released_.wait();
       return Bytes();
@@ -116,6 +139,20 @@ TEST_F(RpcTest, DoesNotRepeatASlowCallOnAReusedConnection) {
   ASSERT_TRUE(call_method("echo"));
   EXPECT_EQ(call_method("block", "", 700ms).get_error().error_number, ETIMEDOUT);
   EXPECT_LE(read_counter(*server_, "rpc_calls_total"), 2U);
+}
+
+// The response takes at least 1.3 s.
+TEST_F(RpcTest, RepeatedCallReceivesAResponseThatTakesLongerThanItsTimeout) {
+  const Descriptor listener = *open_listening_socket(get_ephemeral_address());
+  const std::jthread link(forward_slowly, listener.get(), address_);
+  const std::string address = SocketAddress::get_bound_address(listener.get()).to_string();
+  const auto call_slow_link = [&] { return client_.call(address, "medium", "", 400ms); };
+  bool has_response = false;
+  for (int count = 0; count < 20 && !has_response; ++count) has_response = bool{call_slow_link()};
+  EXPECT_TRUE(has_response);
+
+  client_.stop_extending_calls();
+  EXPECT_FALSE(call_slow_link());
 }
 
 TEST_F(RpcTest, CallWhoseTimeoutHasPassedSendsNothing) {
