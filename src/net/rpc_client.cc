@@ -36,9 +36,9 @@ constexpr Duration kAcknowledgmentTimeout = 250ms;
 
 // A response that brings this much within a timeout is arriving over a slow link. Repeating its
 // call would never complete it. The first such call fails, so that its caller can try a faster
-// peer, and each failure doubles the number of timeouts that later calls to that address may take.
+// peer. Later calls to that address continue for further timeouts.
 constexpr uint64_t kMinProgressBytes = 16 << 10;
-constexpr uint32_t kMaxExtensionCount = 15;
+constexpr uint32_t kMaxExtensionCount = 31;
 constexpr Duration kSlowLinkRetention = 2min;
 
 // The TCP header without options, less the UDP header.
@@ -193,12 +193,12 @@ class RpcClient::Implementation {
   Result<Bytes> call(const std::string& address, std::string_view method, ByteView label_suffix,
                      ByteView request, Duration timeout) {
     const MonotonicTime deadline = read_monotonic_time() + timeout;
-    const uint32_t max_extension_count = get_max_extension_count(address);
     uint32_t extension_count = 0;
     const std::function<Duration()> extend_call = [&] {
-      const bool is_extended = may_extend_calls_ && extension_count++ < max_extension_count;
-      record_slow_link(address, is_extended ? max_extension_count : 2 * max_extension_count + 1);
-      return is_extended ? timeout : 0ns;
+      return record_slow_link(address) && may_extend_calls_ &&
+                     extension_count++ < kMaxExtensionCount
+                 ? timeout
+                 : 0ns;
     };
     std::unique_ptr<Connection> connection = take_idle_connection(address);
     Result<Bytes> response;
@@ -215,24 +215,13 @@ class RpcClient::Implementation {
   }
 
  private:
-  struct SlowLink {
-    uint32_t max_extension_count = 0;
-    MonotonicTime expiry_time;
-  };
-
-  uint32_t get_max_extension_count(const std::string& address) {
+  // Returns whether the link to `address` was already known to be slow.
+  bool record_slow_link(const std::string& address) {
     const std::lock_guard lock(mutex_);
     const MonotonicTime now = read_monotonic_time();
-    std::erase_if(slow_links_, [&](const auto& entry) { return entry.second.expiry_time < now; });
-    const auto entry = slow_links_.find(address);
-    return entry == slow_links_.end() ? 0 : entry->second.max_extension_count;
-  }
-
-  void record_slow_link(const std::string& address, uint32_t extension_count) {
-    const std::lock_guard lock(mutex_);
-    SlowLink& link = slow_links_[address];
-    link = {std::clamp(extension_count, link.max_extension_count, kMaxExtensionCount),
-            read_monotonic_time() + kSlowLinkRetention};
+    std::erase_if(slow_link_times_,
+                  [&](const auto& entry) { return now - entry.second > kSlowLinkRetention; });
+    return !slow_link_times_.insert_or_assign(address, now).second;
   }
 
   std::unique_ptr<Connection> create_connection(const SocketAddress& address) {
@@ -263,7 +252,7 @@ class RpcClient::Implementation {
   std::shared_ptr<const KeyRing> key_ring_;
   int max_segment_bytes_ = 0;
   std::multimap<std::string, std::unique_ptr<Connection>> idle_connections_;
-  std::map<std::string, SlowLink> slow_links_;  // By address.
+  std::map<std::string, MonotonicTime> slow_link_times_;  // By address.
   std::atomic<bool> may_extend_calls_ = true;
 };
 

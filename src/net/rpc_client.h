@@ -32,7 +32,7 @@ class RpcClient {
 
   // Blocks for at most `timeout`, which includes the resolution of a host name in `address`
   // ("host:port"), plus 16 round trips of the connection. But once a call has timed out while its
-  // response was arriving, calls to that address may take up to 16 timeouts while theirs arrive.
+  // response was arriving, calls to that address may take up to 32 timeouts while theirs arrive.
   // A handler's Error is returned unchanged, with its error_number. Any other Error names `address`
   // and has an error_number, such as ECONNREFUSED or ETIMEDOUT. When an idle connection turns out
   // to be broken the request is sent again, so methods must tolerate a repeated call.

@@ -188,7 +188,7 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   auto& connections = is_resubmission ? resubmitting_connections_ : ready_connections_;
   if (connections.empty()) return false;
   builder_.clear();
-  read_reply_bytes_ = 0;
+  read_replies_ = {};
   header_ = {.kind = submitter.has_space() ? BatchKind::kNormal : BatchKind::kLookupOnly,
              .known_position = submitter.get_known_position(),
              .wall_time_us = now.local.time_since_epoch() / 1us};
@@ -210,7 +210,7 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   builder_.add_trailer(trailer_);
   const size_t size = get_batch_size();
   if (header_.kind == BatchKind::kLookupOnly) CIDREL_PROBE("proxy.lookup_only_batch");
-  const uint64_t sequence = submitter.submit(now, builder_.finish(header_), read_reply_bytes_);
+  const uint64_t sequence = submitter.submit(now, builder_.finish(header_), read_replies_);
   CIDREL_ASSERT(batches_.empty() || batches_.back().sequence < sequence);
   for (Request& request : requests) request.batch_sequence = sequence;
   batches_.push_back({sequence, now_, header_.kind, header_.known_position, trailer_.known_index,
@@ -261,7 +261,8 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
       builder_.add_command(*request.spec, request.bytes);
     }
     if (!request.spec->is_write()) {
-      read_reply_bytes_ +=
+      read_replies_.max_bytes += request.max_result_bytes;
+      read_replies_.expected_bytes +=
           std::min(request.max_result_bytes, recent_reply_bytes_[request.spec->opcode]);
     }
     if (request.spec->has_request_id() && !request.is_new_id) builder_.mark_deferrable();

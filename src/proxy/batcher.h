@@ -99,7 +99,9 @@ class Batcher : private CommitListener {
 
   bool submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission);
   // Of the batch being built. See Batch::size.
-  size_t get_batch_size() const { return std::max(builder_.get_payload_size(), read_reply_bytes_); }
+  size_t get_batch_size() const {
+    return std::max(builder_.get_payload_size(), read_replies_.expected_bytes);
+  }
   // Returns false if the batch is full.
   bool take_requests(Connection& connection, size_t byte_quota, bool is_resubmission,
                      RequestQueue& requests);
@@ -163,7 +165,7 @@ class Batcher : private CommitListener {
   BatchTrailer trailer_;
   BatchBuilder builder_;
   std::bitset<256> marked_opcodes_;  // Their commands get kExtensionMarker.
-  size_t read_reply_bytes_ = 0;      // Expected for the batch being built.
+  ReadReplySize read_replies_;       // Of the batch being built.
   // For each opcode of a read, a decaying maximum of the sizes of its replies.
   std::array<uint32_t, 256> recent_reply_bytes_{};
   std::vector<ByteView> encoded_replies_;

@@ -68,7 +68,7 @@ SubmitLoad Submitter::get_load() const {
           reordering_.get_window(now_.monotonic)};
 }
 
-uint64_t Submitter::submit(ClockReading now, ByteView payload, size_t expected_result_bytes) {
+uint64_t Submitter::submit(ClockReading now, ByteView payload, ReadReplySize read_replies) {
   CIDREL_ASSERT(payload.size() <= kMaxPayloadBytes, "payload size {}", payload.size());
   now_ = now;
   last_submit_time_ = now.monotonic;
@@ -76,9 +76,9 @@ uint64_t Submitter::submit(ClockReading now, ByteView payload, size_t expected_r
   batch.payload = payload;
   batch.submit_time = now.monotonic;
   batch.follows_slow_commit = was_last_commit_slow_;
-  batch.window_bytes = std::max(payload.size(), expected_result_bytes);
+  batch.window_bytes = std::max(payload.size(), read_replies.expected_bytes);
   // A batch whose results its group omits must execute again, and its reads may not be repeatable.
-  batch.has_large_results = expected_result_bytes >= kMaxResultBytes / kMaxGroupMembers;
+  batch.has_large_results = read_replies.max_bytes >= kMaxResultBytes / kMaxGroupMembers;
   pending_bytes_ += batch.window_bytes;
   stamp_and_send(last_sequence_, batch);
   return last_sequence_;

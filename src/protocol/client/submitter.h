@@ -27,6 +27,12 @@ class CommitListener {
   virtual uint64_t get_window_bytes() const { return UINT64_MAX; }
 };
 
+// Of the replies to all reads of a batch.
+struct ReadReplySize {
+  size_t expected_bytes = 0;
+  size_t max_bytes = 0;
+};
+
 // What flow control needs to know.
 struct SubmitLoad {
   // A leader has answered recently. Otherwise the known position is too old for a new batch.
@@ -56,9 +62,8 @@ class Submitter {
             MessageSender& sender, CommitListener& listener, ClockReading now);
 
   SubmitLoad get_load() const;
-  // `payload` has at most kMaxPayloadBytes, and `expected_result_bytes` bounds the replies to its
-  // reads. Returns the batch's sequence number.
-  uint64_t submit(ClockReading now, ByteView payload, size_t expected_result_bytes = 0);
+  // `payload` has at most kMaxPayloadBytes. Returns the batch's sequence number.
+  uint64_t submit(ClockReading now, ByteView payload, ReadReplySize read_replies = {});
   // Stops resending the batch and waiting for it. It may still commit.
   void abandon(uint64_t sequence);
   // From now on, indexes refer to the `replica_count` voters of another generation, and only its

@@ -26,6 +26,25 @@ class ZoneRelayBypassScenario : public ClientLoadScenario {
 INSTANTIATE_TEST_SUITE_P(, ZoneRelayBypassScenario, testing::Values(1, 2),
                          testing::PrintToStringParamName());
 
+TEST_P(ZoneRelayBypassScenario, PipelinedReadsGetTheirLargeReplies) {
+  verifies_history_ = false;  // The replies have about 50 MB.
+  start_cluster();
+  open_due_holds();
+  world_.run_for(1s);
+  Clients clients = connect_to_both_proxies(30);
+  const auto run_pipelines = [&](ByteView hold_count) {
+    for (int round = 0; round < 3; ++round) {
+      send_commands(clients, {"LEDGER.DUEHOLDS", "10", hold_count});
+      send_appends(clients, 1);
+    }
+    return collect_replies(clients);
+  };
+  ASSERT_EQ(run_pipelines("10").error_count, 0);
+
+  EXPECT_EQ(run_pipelines("1000").timeout_count, 0);
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
 TEST_P(ZoneRelayBypassScenario, FastCommitsContinueWhileTheLeaderReachesNoFollower) {
   options_.replica.protocol.leader_timeout = 30s;
   options_.replica.protocol.fixed_release_delay = 5ms;
