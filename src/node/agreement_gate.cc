@@ -15,6 +15,8 @@ constexpr Duration kMinAnnouncementInterval = 4ms;
 constexpr Duration kMaxAnnouncementInterval = 500ms;
 constexpr Duration kMismatchTimeout = 3s;
 constexpr size_t kMaxPeerCount = 4096;
+// Release 0.4.0 announces none. A program with a higher execution version proposes that itself.
+constexpr Versions kUnannouncedVersions{kFirstFoundingClusterVersion, 2};
 
 // Takes the first byte, where other messages have their version. The format of an announcement is
 // the same in every release, so that any two can name their difference.
@@ -126,6 +128,11 @@ std::optional<ByteView> AgreementGate::admit_message(MonotonicTime now, PeerId s
     }
     CIDREL_PROBE("agreement.message_refused");
   } else if (is_member(source)) {
+    if (!peer.has_announced_versions && get_membership().versions == Versions() &&
+        parameters_.is_founding()) [[unlikely]] {
+      send_announcement(source, true);
+      return std::nullopt;
+    }
     agreement_time_ = peer.agreement_time = now;
     peer.announcement_interval = {};
     poll(now);
@@ -162,7 +169,7 @@ void AgreementGate::send_announcement(PeerId destination, bool needs_answer) {
                                  .settings = settings_},
                     parameters_.instance_id, /*is_exit=*/false, encode_values(get_membership()),
                     parameters_.is_replica ? encode_values(make_report().log) : Bytes(),
-                    echoed_instance_id));
+                    echoed_instance_id, parameters_.supported_versions));
 }
 
 void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& peer,
@@ -184,17 +191,24 @@ void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& 
   if (compare_settings(now, source, peer, announcement.settings) &&
       reader.read(encoded_membership)) {
     const std::optional<Membership> membership = decode_membership(encoded_membership);
+    // Earlier releases end the announcement before any of these.
+    ByteView encoded_log;
+    if (!reader.read(encoded_log)) encoded_log = {};
+    std::string echoed_instance_id;
+    const bool has_echo = reader.read(echoed_instance_id);
+    if (is_member(source)) {
+      Versions versions;
+      parameters_.handle_supported_versions(reader.read(versions) ? versions
+                                                                  : kUnannouncedVersions);
+      peer.has_announced_versions = true;
+    }
     if (membership && is_proxy(source)) {
       adopt_founding_versions(*membership);
       if (membership->get_generation() > get_membership().get_generation())
         parameters_.handle_report({.membership = *membership, .is_from_proxy = true});
     } else if (membership && membership->supersedes(get_membership())) {
-      ByteView encoded_log;
-      if (!reader.read(encoded_log)) encoded_log = {};
       MembershipReport report = decode_report(*membership, encoded_log);
-      std::string echoed_instance_id;
-      report.is_unsolicited =
-          reader.read(echoed_instance_id) && echoed_instance_id != parameters_.instance_id;
+      report.is_unsolicited = has_echo && echoed_instance_id != parameters_.instance_id;
       parameters_.handle_report(report);
       needs_echo = report.is_unsolicited && parameters_.is_replica;
     }

@@ -41,6 +41,11 @@ class AgreementGate final : public MessageSender {
     // Gets a member's Membership that supersedes this node's. It may call set_membership().
     std::function<void(const MembershipReport&)> handle_report = [](const MembershipReport&) {};
     std::function<ReportedLog()> describe_log = [] { return ReportedLog(); };
+    Versions supported_versions;
+    // While it is true, a member's messages pass only once `handle_supported_versions` has got
+    // those of its binary. See MembershipFollower.
+    std::function<bool()> is_founding = [] { return false; };
+    std::function<void(const Versions&)> handle_supported_versions = [](const Versions&) {};
   };
 
   struct KnownProxy {
@@ -120,6 +125,7 @@ class AgreementGate final : public MessageSender {
     std::string mismatch;
     MonotonicTime mismatch_expiry_time;
     bool has_exited = false;
+    bool has_announced_versions = false;
 
     // False for a load generator, and for a proxy that has exited.
     bool is_listed() const { return name.empty() || !zone.empty(); }

@@ -134,7 +134,12 @@ class NodeRuntime::Implementation {
             node_.name, node_.zone, kind_ == NodeKind::kReplica, membership_, settings_,
             [this](PeerId peer) { return transport_->get_peer_address(peer).to_string(); },
             instance_id_, std::bind_front(&Implementation::handle_announcement, this),
-            [this] { return follower_ != nullptr ? follower_->describe_log() : ReportedLog(); }},
+            [this] { return follower_ != nullptr ? follower_->describe_log() : ReportedLog(); },
+            supported_versions_,
+            [this] { return follower_ != nullptr && follower_->is_founding(); },
+            [this](const Versions& versions) {
+              if (follower_ != nullptr) follower_->limit_founding_versions(versions);
+            }},
         *transport_);
     // A proxy's clients leave it 128 descriptors, and only tools connect to this port.
     constexpr uint64_t kMaxProxyHandshakeCount = 32;

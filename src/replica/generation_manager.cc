@@ -235,6 +235,11 @@ Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
   return is_suspended() ? store_time_ : std::min(wake_time, store_time_);
 }
 
+void GenerationManager::limit_founding_versions(const Versions& supported_versions) {
+  founding_versions_ = {std::min(founding_versions_.cluster, supported_versions.cluster),
+                        std::min(founding_versions_.execution, supported_versions.execution)};
+}
+
 void GenerationManager::offer_own_knowledge() {
   if (const std::optional<Membership> next = replica_->find_committed_seal()) [[unlikely]] {
     CIDREL_PROBE("membership.seal_committed");
@@ -245,8 +250,11 @@ void GenerationManager::offer_own_knowledge() {
   if (is_founding_ && !replica_->is_newly_formatted()) [[unlikely]] {
     is_founding_ = false;
     Membership founded = membership_;
-    founded.versions = parameters_.member.supported_versions;
-    if (membership_.get_generation() == 0 && !replica_->is_recovering()) offer_membership(founded);
+    founded.versions = founding_versions_;
+    // Otherwise another founder has chosen, and may know of a binary that this one has not heard.
+    if (membership_.get_generation() == 0 && membership_.versions == Versions() &&
+        !replica_->is_recovering())
+      offer_membership(founded);
   }
   if (replica_->get_view_epoch() > membership_.epoch && replica_->get_lineage().is_established)
       [[unlikely]] {

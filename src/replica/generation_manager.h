@@ -69,6 +69,8 @@ class GenerationManager final : public MembershipFollower {
   // The next poll() acts on what these two have decided.
   bool handle_announcement(const MembershipReport& report) override;
   void handle_discovery(std::vector<MembershipReport> reports) override;
+  bool is_founding() const override { return is_founding_; }
+  void limit_founding_versions(const Versions& supported_versions) override;
   ReportedLog describe_log() override;
   // Enters a generation of `accept-loss --voters`, and accepts `plan` in the same step. A refusal
   // changes nothing. Blocks.
@@ -120,6 +122,7 @@ class GenerationManager final : public MembershipFollower {
   MonotonicTime store_time_ = kNever;
   std::string store_error_;
   bool is_founding_ = false;
+  Versions founding_versions_ = parameters_.member.supported_versions;  // Every founder has them.
   bool is_stored_ = false;  // Whether the directory has any Membership.
   // The directory was empty, and the replica has not been ready since.
   bool is_isolated_ = false;  // No other member has answered the last discovery.

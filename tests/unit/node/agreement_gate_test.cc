@@ -23,7 +23,11 @@ struct TestNode : MessageSender {
               "",
               [this](const MembershipReport& offer) {
                 if (!offer.is_from_proxy) offered_versions.push_back(offer.membership.versions);
-              }},
+              },
+              [] { return ReportedLog(); },
+              Versions{7, 8},
+              [this] { return is_founding; },
+              [this](const Versions& supported) { supported_versions.push_back(supported); }},
              *this) {}
   void send(PeerId, ByteView message) override { sent_messages.emplace_back(message); }
   void multicast(ReplicaMask, ByteView message) override { sent_messages.emplace_back(message); }
@@ -42,7 +46,21 @@ struct TestNode : MessageSender {
   AgreementGate gate;
   std::vector<Bytes> sent_messages;
   std::vector<Versions> offered_versions;
+  std::vector<Versions> supported_versions;
+  bool is_founding = false;
 };
+
+TEST(AgreementGateTest, FounderHearsAMemberOnlyOnceItKnowsItsVersions) {
+  TestNode founder("replica-0", true);
+  TestNode member("replica-1", true);
+  founder.is_founding = true;
+  member.gate.send(kReplica, "first");
+  EXPECT_THAT(member.deliver_messages(kStartTime, PeerId{1}, founder), IsEmpty());
+  founder.deliver_messages(kStartTime, kReplica, member);
+  member.gate.send(kReplica, "second");
+  EXPECT_THAT(member.deliver_messages(kStartTime, PeerId{1}, founder), ElementsAre("second"));
+  EXPECT_THAT(founder.supported_versions, ElementsAre(Versions{7, 8}));
+}
 
 TEST(AgreementGateTest, ProxySuppliesOnlyTheVersionsThatAReplacedDiskMayLack) {
   const auto list_offers = [](Versions replica_versions, Versions proxy_versions,
