@@ -10,5 +10,7 @@
   while it gets replies, since four bulk clients on a slow path got `OVERLOADED` after 4.5 s in the queue.
 - **Wrong guess:** Clearing `is_open_loop` at the first pause. An import just above the capacity is refused before it is
   ever paused, and a stall pauses the connections of a real retry storm too.
+- **Second attempt:** Any reply restarted the timeouts, also one that waits behind a skipped command. Seeds 100 and 462
+  then got a late reply. Only the reply to the first command does now.
 - **Tests:** `StreamedImportIsServed`, `ImportsJustAboveTheCapacityAreServed` and
   `BulkClientsThatAdvanceSlowlyAreServed`.

@@ -434,8 +434,10 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
       tracer_.record_commit(commands_, request.bytes,
                             {0, request.arrival_time, batch->submit_time, now_});
       Connection* connection = request.connection;
+      // The client gets any other reply only after those to earlier commands.
+      const bool is_first = connection != nullptr && &connection->requests.front() == &request;
       answer_request(request, encoded_replies_[request.batch_index], *batch);
-      if (connection != nullptr) restart_queued_timeouts(*connection);
+      if (is_first) restart_queued_timeouts(*connection);
     } else if (outcome == BatchOutcome::kMalformed) {
       connections_.fail_request(
           request, "ERR",

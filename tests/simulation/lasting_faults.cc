@@ -102,7 +102,14 @@ void slow_down_all_commits(Cluster& cluster, Workload& workload) {
   // Unlike the workload, these clients do not wait for replies, so they overload a small window.
   ProxyHost& proxy = random.draw_element(cluster.get_proxies());
   std::vector<const Attempt*> attempts;
-  for (int index = 0; index < 400; ++index) {
+  // A proxy refuses nothing unless many pipelines keep growing.
+  std::vector<std::shared_ptr<Connection>> connections(20);
+  for (auto& connection : connections) connection = cluster.open_connection(proxy);
+  for (size_t index = 0; index < 400; ++index) {
+    attempts.push_back(&cluster.send_command(
+        proxy, *connections[index % connections.size()],
+        check::encode_command(
+            {"LOG.APPEND", fmt::format("multiplexed-{}", index), std::string(100, 'x')})));
     attempts.push_back(&cluster.send_command(
         proxy, check::encode_command(
                    {"LOG.APPEND", fmt::format("open-loop-{}", index), std::string(500, 'x')})));
@@ -112,6 +119,7 @@ void slow_down_all_commits(Cluster& cluster, Workload& workload) {
   cluster.require("the replies to the open loop", cluster.get_world().limit_test_rate([&] {
     return std::ranges::all_of(attempts, &Attempt::is_finished);
   }));
+  for (const auto& connection : connections) proxy.close_connection(*connection);
   workload.require_progress(100);
 }
 
