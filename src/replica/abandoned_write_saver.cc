@@ -253,8 +253,8 @@ Result<std::optional<Position>> AbandonedWriteSaver::find_branch_position(Replic
 
 Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch, uint64_t log_id) {
   History& history = parameters_.history;
-  CIDREL_ASSIGN_OR_RETURN(const HistoryPage end, history.read({.from = {1}, .max_count = 0}));
-  PositionRange range{{1}, end.last_position};
+  CIDREL_ASSIGN_OR_RETURN(const HistoryPage tail, history.read({.from = {1}, .max_count = 0}));
+  PositionRange range{{1}, tail.last_position};
   if (range.get_count() == 0) return {};
   CIDREL_ASSIGN_OR_RETURN(const std::optional<Position> branch_position,
                           find_branch_position(source, range, epoch));
