@@ -280,11 +280,12 @@ Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch, ui
     }
     // Neither a lost entry nor an outage of the archive may keep the replica from its new log.
     if (!page || page->entry_count == 0) {
-      const Position end = page && page->oldest_position > position
-                               ? std::min(page->oldest_position, next_local_position)
-                               : next_local_position;
-      CIDREL_RETURN_IF_ERROR(file.append_omission("positions", position.value, end.value - 1));
-      position = end;
+      const Position omission_end = page && page->oldest_position > position
+                                        ? std::min(page->oldest_position, next_local_position)
+                                        : next_local_position;
+      CIDREL_RETURN_IF_ERROR(
+          file.append_omission("positions", position.value, omission_end.value - 1));
+      position = omission_end;
       continue;
     }
     // Without the branch position, only a comparison shows which writes the new log has kept.
