@@ -9,6 +9,7 @@
   published. Any member may read them by digest, or ask for their records (`checkpoint.read_records`). Those may be of
   another log, so a run that they complete counts only if it has the damaged file's digest. Learners supply files and
   records in the same way.
+- **See also:** [the download before the discard](takeover_leaves_one_copy_of_state.md).
 - **Rejected:** Verifying a lagging log instead of discarding it. That helps only a prefix of the new log, and changes
   the view change.
 - **Cost:** The disk holds two checkpoints during the transfer. An exhausted disk gives the replaced one up, as before.

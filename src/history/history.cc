@@ -571,6 +571,14 @@ class OpenHistory final : public History {
         const auto& [message, number] = archived.get_error();
         const bool is_final = number == kUnavailableObjectError || number == EBADMSG;
         if (is_final && !is_trimmed) return make_missing_error(request, page.get_error());
+        // A learner with a higher retention limit may have the entry, and no proxy asks it.
+        HistoryReadRequest disk_request = request;
+        disk_request.is_archive_allowed = false;
+        if (auto copy = is_final ? repair_.read_from_other_members(disk_request) : std::nullopt;
+            copy && copy->entry_count > 0) {
+          if (!request.needs_hashes) copy->request_hashes.clear();
+          return *std::move(copy);
+        }
         return Error{message, is_final ? kUnavailableObjectError : 0};
       }
       if (archived->is_loading) archived->oldest_position = summary.first_position;

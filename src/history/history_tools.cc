@@ -71,6 +71,24 @@ Status check_oldest_objects(const HistoryArchive& archive, const ArchiveForks& f
   }
 }
 
+// Returns the first position of `range` that is declared absent and that `reader` does not serve. A
+// declaration may cover a damaged object, which is still listed.
+std::optional<Position> find_declared_damage(ArchiveReader& reader, const ArchiveForks& forks,
+                                             PositionRange range) {
+  while (range.get_count() > 0) {
+    const std::vector<PositionRange> undeclared = subtract_absent_ranges(forks, range);
+    if (!undeclared.empty() && undeclared.front().first == range.first) {
+      range.first = undeclared.front().last + 1;
+      continue;
+    }
+    const Result<HistoryPage> page = reader.read({range.first}, range.last);
+    if (page && page->is_trimmed) return range.first;
+    if (!page || page->entry_count == 0) break;
+    range.first = range.first + page->entry_count;
+  }
+  return std::nullopt;
+}
+
 Status check_own_range(const HistoryArchive& archive, const ArchiveForks& forks,
                        PositionRange range) {
   if (const Position last = find_unaudited_range(forks).last; range.last > last) {
@@ -181,8 +199,11 @@ Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOpti
       last_position);
   return ArchivedLog{
       log.id, restrict_to_one_log(std::move(source), {}, "an object in " + archive->get_location()),
-      oldest_object_status, [archive, forks](PositionRange range) {
-        return archive->find_missing_position(forks, range, nullptr);
+      oldest_object_status, [archive, forks, reader](PositionRange range) {
+        const std::optional<Position> damaged = find_declared_damage(*reader, forks, range);
+        const auto missing = archive->find_missing_position(
+            forks, {range.first, damaged.value_or(range.last)}, nullptr);
+        return missing && !*missing ? damaged : missing;
       }};
 }
 

@@ -37,7 +37,8 @@ struct ArchivedLog {
   uint64_t id = 0;
   HistorySource source;
   Status oldest_object_status;  // An Error if that object is lost. Its entries count as trimmed.
-  // Returns the first position of a range that no object holds. It reads no object.
+  // Returns the first position of a range that no object holds, or that is declared absent and has
+  // no readable one.
   std::function<Result<std::optional<Position>>(PositionRange)> find_missing_position;
 };
 // The same, for a caller that may not need the oldest entries.

@@ -519,7 +519,9 @@ void Replica::discard_abandoned_state() {
   }
   // The next log may keep entries whose only intact copy is here, so the history must hold them
   // without the write-ahead log. Until then, each poll finds the contradiction again.
-  if (is_executing_committed_entries() || !context_.execution.prepare_discard()) return;
+  if (is_executing_committed_entries()) return;
+  stage_replacement(context_);
+  if (!context_.execution.prepare_discard()) return;
   awaits_discard_guard_ = discard_guard_ && !discard_guard_(describe_abandoned_state());
   if (awaits_discard_guard_) return;
   CIDREL_PROBE("protocol.abandoned_state_discarded");

@@ -70,6 +70,7 @@ void Replica::discard_unestablished_log(ClockReading now) {
   inputs_.now = now;
   if (learner_ || get_lineage().is_established) return;
   if (!recovery_) start_recovery("no majority has accepted the loss, and the previous log serves");
+  context_.execution.stage_replacement(/*minimum_index=*/{}, /*sources=*/{});
   if (context_.execution.prepare_discard()) clear_log_and_state();
 }
 

@@ -61,7 +61,8 @@ ReplicaStatus Replica::get_status() const {
              context_.state != ReplicaState::kDiverged) {
     status.reason =
         "the history is being copied out of the write-ahead log, which an accepted loss has "
-        "replaced; this needs free disk space";
+        "replaced, and the new log's checkpoint is being fetched; this needs free disk space and a "
+        "replica of the new log";
   } else if (awaits_discard_guard_ && has_abandoned_entries() &&
              context_.state != ReplicaState::kDiverged) {
     status.reason =

@@ -29,19 +29,35 @@ CheckpointExchange::CheckpointExchange(const DownloadEnvironment& environment, P
 
 void CheckpointExchange::request_transfer(LogIndex minimum_index, std::vector<ReplicaIndex> sources,
                                           const LocalState& state) {
+  if (staging_index_) cancel_transfer();
   requested_index_ = minimum_index;
   requested_sources_ = std::move(sources);
   update_transfer(state);
 }
 
+void CheckpointExchange::stage_replacement(LogIndex minimum_index,
+                                           std::vector<ReplicaIndex> sources,
+                                           const LocalState& state) {
+  if (!staging_index_ || minimum_index == LogIndex()) cancel_transfer();
+  if (minimum_index == LogIndex()) return;
+  staging_index_ = state.committed_index;
+  cleanup_time_ = kNever;
+  transfer_.request({.minimum_index = minimum_index,
+                     .sources = std::move(sources),
+                     .damaged_names = scrubber_.list_damaged_names(),
+                     .only_stages_files = true});
+}
+
 void CheckpointExchange::cancel_transfer() {
+  staging_index_.reset();
   requested_index_ = {};
   is_replacing_ = is_pausing_ = asks_other_members_ = false;
   transfer_.cancel();
 }
 
 void CheckpointExchange::update_transfer(const LocalState& state) {
-  if (state.is_installing) return cancel_transfer();
+  if (staging_index_ == state.committed_index) return;
+  if (state.is_installing || staging_index_) return cancel_transfer();
   // After a rebuild, execution of the local log may supply what the peers have lost.
   const Position max_gap_position =
       !state.is_repairing || state.has_rebuild_failed ? kMaxPosition : Position();

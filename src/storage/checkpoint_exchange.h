@@ -51,6 +51,13 @@ class CheckpointExchange {
     requested_max_gap_position_ = max_position;
     is_log_empty_ = is_log_empty;
   }
+  // See Application::stage_replacement().
+  void stage_replacement(LogIndex minimum_index, std::vector<ReplicaIndex> sources,
+                         const LocalState& state);
+  // False once its files are staged, or have turned out not to fit beside the current ones.
+  bool awaits_replacement() const {
+    return staging_index_ && !transfer_.get_progress().has_staging_ended;
+  }
   void cancel_transfer();
   void set_min_free_bytes(uint64_t byte_count) { transfer_.set_min_free_bytes(byte_count); }
   uint64_t get_transferred_bytes() const { return transfer_.get_transferred_bytes(); }
@@ -79,6 +86,7 @@ class CheckpointExchange {
   const PeerList peers_;
   LogIndex requested_index_;
   std::vector<ReplicaIndex> requested_sources_;
+  std::optional<LogIndex> staging_index_;  // The committed index at the last stage_replacement().
   Position requested_max_gap_position_ = kMaxPosition;
   Position last_held_position_ = kMaxPosition;
   bool is_log_empty_ = false;

@@ -80,7 +80,13 @@ class StorageEngine final : public Application, private CommitObserver {
   bool has_damaged_checkpoint() const {
     return lifecycle_ == StorageLifecycle::kRepairing || rebuilder_.get_failure();
   }
-  bool prepare_discard() override { return history_->prepare_discard(); }
+  void stage_replacement(LogIndex minimum_index,
+                         const std::vector<ReplicaIndex>& sources) override {
+    exchange_.stage_replacement(minimum_index, sources, get_local_state());
+  }
+  bool prepare_discard() override {
+    return history_->prepare_discard() && !exchange_.awaits_replacement();
+  }
   void discard_state() override;
 
   // The newest entry that the checkpoint or a hash of an earlier process covers.

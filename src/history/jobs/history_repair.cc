@@ -256,7 +256,9 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
     // A peer that lacks the first position may have later ones, even if another has trimmed those.
     end = find_gap_end(missing.range, gap_peers);
   }
-  if (!report && !is_lost(report)) return report.get_error();
+  // Only a report of loss needs the answer of every peer.
+  const bool lacks_answer = !report && !is_lost(report);
+  if (lacks_answer && (gap_peers.empty() || checker_ == nullptr)) return report.get_error();
   if (report) end = std::min(end, report->oldest_position);
   unavailable = {missing.range.first, std::clamp(end - 1, missing.range.first, missing.range.last)};
   const HistoryPage page = report ? *report : HistoryPage();
@@ -296,6 +298,10 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   // During an outage of this replica's archive, the peers' may still serve the range.
   const Result<bool> extended = prover_ ? prover_->extend_forks(unavailable, &runner) : false;
   Status repaired = repair_from_archives(unavailable, page, runner);
+  if (!repaired && lacks_answer) {
+    unavailable = {};
+    return report.get_error();
+  }
   return repaired || extended ? repaired : extended.get_error();
 }
 

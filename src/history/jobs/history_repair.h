@@ -52,6 +52,8 @@ class HistoryRepair {
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request,
                                       uint64_t unresponsive_mask = 0,
                                       std::vector<ReplicaIndex>* gap_peers = nullptr);
+  // Returns a page with entries, else a trimmed one that this replica may follow, else nothing.
+  std::optional<HistoryPage> read_from_other_members(HistoryReadRequest request);
   // Whether the archive or one of the other members may have what the peers lack.
   bool has_further_sources() const {
     return checker_ != nullptr || !peers_.list_other_members().empty();
@@ -92,8 +94,6 @@ class HistoryRepair {
   Gap find_gap(Position position) const;
   // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
   Position skip_lost_positions(PositionRange range);
-  // Returns a page with entries, else a trimmed one that this replica may follow, else nothing.
-  std::optional<HistoryPage> read_from_other_members(HistoryReadRequest request);
   // Whether `page` from `member` has entries that this replica may copy.
   bool has_proven_entries(ReplicaIndex member, const HistoryReadRequest& request,
                           const Result<HistoryPage>& page);

@@ -165,6 +165,10 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
     if (!match) {
       CIDREL_ASSIGN_OR_RETURN(match, find_archive_match(source, range));
     }
+    if (!match && !orphan.is_uncommitted) {
+      CIDREL_ASSIGN_OR_RETURN(match,
+                              find_branch_match(orphan, source, reader.get_branches(), range));
+    }
     if (!match) return unproven_error;
     range.last = match->position;
   }
@@ -184,6 +188,31 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
                 "the copy from {} ends at position {} without the proven hash of position {}",
                 orphan.path, copy.range.last, range.last);
   return copy;
+}
+
+Result<std::optional<HashPoint>> OrphanStore::find_branch_match(const Orphan& orphan,
+                                                                const HistorySource& source,
+                                                                const LogBranches& branches,
+                                                                PositionRange range) const {
+  std::optional<HashPoint> match;
+  const std::optional<HashPoint> anchor = catalog_.find_anchor(range.last);
+  if (!anchor || anchor->position == range.last) return match;
+  const auto comparison = failed_comparisons_.find({orphan.path, range.last, anchor->position});
+  if (comparison != failed_comparisons_.end() && comparison->second) return match;
+  // The replaced log may have other writes in the same branch there.
+  for (const InheritedRange& inherited :
+       select_inherited_ranges(catalog_.get_inherited_ranges(), range)) {
+    if (inherited.commit_epoch > branches.commit_epoch)
+      range.last = std::min(range.last, inherited.positions.first - 1);
+  }
+  // A merged branch matches every view of its log.
+  if (range.get_count() == 0 || branches.find_branch(range.last).view_tag == 0 ||
+      catalog_.get_branches(range).find_branch(range.last).view_tag == 0) {
+    return match;
+  }
+  CIDREL_ASSIGN_OR_RETURN(const auto hash,
+                          read_request_hash(source, range.last, catalog_.get_hasher()));
+  return hash ? HashPoint{range.last, *hash} : match;
 }
 
 Result<bool> OrphanStore::prove_unhashed_entries(const Orphan& orphan, const HistorySource& source,
@@ -211,7 +240,7 @@ Result<bool> OrphanStore::prove_unhashed_entries(const Orphan& orphan, const His
                             sum_request_terms(source, range, catalog_.get_hasher()));
     if ((range.first == Position{1} ? sum : hashes.front() + sum) == hashes.back()) return true;
   }
-  failed_comparisons_.insert(std::move(comparison));
+  failed_comparisons_[std::move(comparison)] = !hashes.empty();
   return false;
 }
 
@@ -353,7 +382,7 @@ Result<std::optional<HashPoint>> OrphanStore::find_last_match(const Orphan& orph
     }
     from = from + page.entry_count;
   }
-  if (!match) failed_comparisons_.insert(std::move(comparison));
+  if (!match) failed_comparisons_[std::move(comparison)] = !hashes.empty();
   return match;
 }
 

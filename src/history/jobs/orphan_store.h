@@ -3,7 +3,6 @@
 #include <atomic>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -14,7 +13,8 @@ namespace cidrel {
 
 // The orphans of a catalog's directory: segment files that may belong to another log, or may be the
 // last copy of their entries. They are never served. An entry enters the catalog only if the
-// orphan's request hash at or after its position is known to be this log's.
+// orphan's request hash at or after its position is known to be this log's. Where no hash is known,
+// the branch of a committed entry suffices, as it does for a segment before a gap.
 //
 // Only get_orphaned_position() is thread-safe. The other calls block.
 class OrphanStore {
@@ -67,7 +67,13 @@ class OrphanStore {
   Result<std::optional<HashPoint>> find_last_match(const Orphan& orphan,
                                                    const HistorySource& source,
                                                    PositionRange range);
-  // The same for entries of releases 0.1.0 and 0.2.0, which have no stored hash. Only the sum of
+  // For a committed orphan whose `branches` do not conflict in `range`, after find_last_match() has
+  // failed. Returns the last position that they prove, unless a known hash has contradicted it.
+  Result<std::optional<HashPoint>> find_branch_match(const Orphan& orphan,
+                                                     const HistorySource& source,
+                                                     const LogBranches& branches,
+                                                     PositionRange range) const;
+  // Entries of releases 0.1.0 and 0.2.0 have no stored hash. Only the sum of
   // all their terms between two known hashes proves them, so it returns all of `range` or nothing.
   Result<bool> prove_unhashed_entries(const Orphan& orphan, const HistorySource& source,
                                       PositionRange range);
@@ -93,7 +99,8 @@ class OrphanStore {
   std::atomic<Position> orphaned_position_;
   // The path, the last compared position and the anchor's position of each comparison without a
   // match. A comparison may read every deduplication run, so it is not repeated.
-  std::set<std::tuple<std::string, Position, Position>> failed_comparisons_;
+  // The value tells whether any hash was known there.
+  std::map<std::tuple<std::string, Position, Position>, bool> failed_comparisons_;
   // What sum_prefix() has proved, by path, and the anchor of its last complete sum. Both describe
   // the current log.
   std::map<std::string, PositionRange> summed_ranges_;

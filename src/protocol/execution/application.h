@@ -108,6 +108,11 @@ class Application {
   virtual void require_id_loss_count(uint32_t /*count*/,
                                      const std::vector<ReplicaIndex>& /*sources*/) {}
 
+  // Downloads a checkpoint at or after `minimum_index` from one of `sources`, for the transfer that
+  // follows discard_state(). Until the next commit, prepare_discard() waits for it. Index 0 cancels
+  // it.
+  virtual void stage_replacement(LogIndex /*minimum_index*/,
+                                 const std::vector<ReplicaIndex>& /*sources*/) {}
   // Starts copying what would not survive the loss of the write-ahead log's entries, and returns
   // whether that is finished. The call is repeated until discard_state().
   virtual bool prepare_discard() { return true; }

@@ -156,6 +156,16 @@ void StorageClient::require_id_loss_count(uint32_t count,
       {generation_, StorageRequest::RequireIdLoss{count, sources}});
 }
 
+void StorageClient::stage_replacement(LogIndex minimum_index,
+                                      const std::vector<ReplicaIndex>& sources) {
+  std::pair replacement(minimum_index, sources);
+  if (is_preparing_discard_ && replacement == replacement_) return;
+  replacement_ = std::move(replacement);
+  has_urgent_request_ = true;
+  queues_.requests.get_staged().push_back(
+      {generation_, StorageRequest::StageReplacement{minimum_index, sources}});
+}
+
 bool StorageClient::prepare_discard() {
   if (!std::exchange(is_preparing_discard_, true)) {
     has_urgent_request_ = true;

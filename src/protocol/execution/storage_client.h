@@ -103,6 +103,8 @@ class StorageClient {
   std::optional<CheckpointPoint> adopt_transferred_checkpoint();
   // See Application::require_id_loss_count(). It precedes each entry that is submitted later.
   void require_id_loss_count(uint32_t count, const std::vector<ReplicaIndex>& sources);
+  // See Application::stage_replacement(). The caller repeats it before each prepare_discard().
+  void stage_replacement(LogIndex minimum_index, const std::vector<ReplicaIndex>& sources);
   // See Application::prepare_discard(). The caller repeats it until it returns true.
   bool prepare_discard();
   bool is_preparing_discard() const {
@@ -144,6 +146,8 @@ class StorageClient {
   // The arguments of the last require_id_loss_count().
   uint32_t required_id_loss_count_ = 0;
   std::vector<ReplicaIndex> id_loss_sources_;
+  // Those of the last stage_replacement().
+  std::pair<LogIndex, std::vector<ReplicaIndex>> replacement_;
 
   bool has_urgent_request_ = false;  // Among the staged ones.
   bool is_queue_full_ = false;

@@ -43,6 +43,10 @@ struct StorageRequest {
   struct Adopt {
     LogIndex index;
   };
+  struct StageReplacement {
+    LogIndex minimum_index;
+    std::vector<ReplicaIndex> sources;
+  };
   struct PrepareDiscard {};
   struct Discard {};
   struct RequireIdLoss {
@@ -52,7 +56,7 @@ struct StorageRequest {
 
   uint64_t generation = 0;  // Each RollBack, Adopt and Discard begins a new one.
   std::variant<Checkpoint, Execute, Commit, RollBack, Transfer, ConfirmLogExecution, Adopt,
-               PrepareDiscard, Discard, RequireIdLoss>
+               StageReplacement, PrepareDiscard, Discard, RequireIdLoss>
       content;
 };
 

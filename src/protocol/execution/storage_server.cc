@@ -137,6 +137,10 @@ class StorageServer::Implementation {
     restart_at(adopt.index);
   }
 
+  void handle_request(const StorageRequest::StageReplacement& request) {
+    application_.stage_replacement(request.minimum_index, request.sources);
+  }
+
   void handle_request(const StorageRequest::PrepareDiscard&) {
     is_preparing_discard_ = true;
     application_.prepare_discard();

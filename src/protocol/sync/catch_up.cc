@@ -60,6 +60,26 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
       context.log.get_commit_point() == LogIndex{}, last_held_position);
 }
 
+void stage_replacement(ReplicaContext& context) {
+  if (context.execution.get_commit_position() == Position()) return;
+  const ReplicaMask candidates = context.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context.now.monotonic) && peer.is_participating() &&
+           get_epoch(peer.heartbeat.last_normal_view) == get_epoch(context.get_view());
+  });
+  // The next accepted loss must not find less than this replica holds of the new log.
+  LogIndex minimum_index;
+  for_each_replica(candidates, [&](ReplicaIndex replica) {
+    minimum_index = std::max(minimum_index, context.peers[replica].heartbeat.stored_index);
+  });
+  if (candidates == 0 || minimum_index > context.log.get_commit_point())
+    minimum_index = context.log.get_commit_point();
+  std::vector<ReplicaIndex> sources;
+  for_each_replica(candidates, [&](ReplicaIndex replica) {
+    if (context.peers[replica].heartbeat.stored_index >= minimum_index) sources.push_back(replica);
+  });
+  context.execution.stage_replacement(minimum_index, sources);
+}
+
 LogIndex CatchUp::find_stored_end() const {
   LogIndex end_index = context_.catch_up_index;
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
@@ -124,9 +144,9 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
     return std::nullopt;
   }
   // For an empty disk a checkpoint costs the size of the state, and the log that of its whole past.
-  const bool is_empty =
-      commit_point.value == 0 && (is_learner || context_.state == ReplicaState::kRecovering);
   const bool is_in_epoch = get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view());
+  const bool is_empty = commit_point.value == 0 &&
+                        (is_learner || context_.state == ReplicaState::kRecovering || !is_in_epoch);
   // Commits from before an accepted loss are verified, or saved and discarded, but never replaced.
   needs_checkpoint_ = is_empty || (is_stuck && (is_in_epoch || commit_point.value == 0));
   if (needs_checkpoint_) {

@@ -11,6 +11,10 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
                             ReplicaMask unresponsive_sources, bool allows_history_gap = true,
                             bool excludes_one_way_peers = false);
 
+// For a state that an accepted loss has replaced. It may still be the second copy of the new log's
+// prefix, so it stays until this has downloaded a peer's checkpoint.
+void stage_replacement(ReplicaContext& context);
+
 // Fetches the committed entries that have left the memory of the replica whose log is being copied.
 // They come from the peers' disks, or as a checkpoint if no peer has them. It works beside every
 // role. Near the end of the log the replica buffers new batches again, and the stream ends where

@@ -158,9 +158,10 @@ Status remove_staged_files(const DownloadEnvironment& environment,
 Result<DownloadPlan> plan_download(const DownloadEnvironment& environment, ReplicaIndex source,
                                    Manifest manifest, const std::set<std::string>& damaged_names) {
   CheckpointStore& store = environment.store;
-  const CheckpointPin published = store.pin_published();
+  CheckpointPin previous = store.pin_published();
+  if (!previous) previous = store.pin_replaced();
   std::vector<CheckpointFile> reusable_files;
-  if (published) reusable_files = published->list_files();
+  if (previous) reusable_files = previous->list_files();
   std::erase_if(reusable_files,
                 [&](const auto& file) { return damaged_names.contains(file.name); });
 

@@ -76,8 +76,8 @@ Result<Manifest> pin_remote_checkpoint(const DownloadEnvironment& environment, R
 // A failure is harmless, since the lease expires.
 void release_remote_checkpoint(const DownloadEnvironment& environment, ReplicaIndex source);
 
-// Reuses the files of the published checkpoint, apart from `damaged_names`, and the staged files.
-// Removes the staged files that `manifest` lacks.
+// Reuses the files of the published or replaced checkpoint, apart from `damaged_names`, and the
+// staged files. Removes the staged files that `manifest` lacks.
 Result<DownloadPlan> plan_download(const DownloadEnvironment& environment, ReplicaIndex source,
                                    Manifest manifest, const std::set<std::string>& damaged_names);
 // Durably moves the staged files, all complete, into the store. It does not publish the manifest.

@@ -16,6 +16,8 @@ struct TransferRequest {
   Position max_gap_position = kMaxPosition;    // See Application::limit_history_gap().
   bool is_log_empty = false;                   // Likewise.
   Position last_held_position = kMaxPosition;  // Likewise.
+  // The checkpoint is of another log. Its files are downloaded, but not installed.
+  bool only_stages_files = false;
 };
 
 // Chooses the checkpoint for each round of a transfer. It stays with one source while that keeps

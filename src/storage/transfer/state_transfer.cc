@@ -101,6 +101,7 @@ void StateTransfer::abandon_round() {
 }
 
 bool StateTransfer::is_history_deferred() const {
+  if (request_->only_stages_files) return true;
   return request_->max_gap_position == kMaxPosition &&
          (request_->is_log_empty || request_->minimum_index == LogIndex{1}) &&
          history_.get_last_position() == Position();
@@ -132,6 +133,7 @@ void StateTransfer::handle_round_error(const Error& error) {
   }
   progress_.last_error = error.message;
   if (error.error_number == kForeignPrefixError) fatal_status_ = error;
+  if (error.error_number == ENOSPC) progress_.has_staging_ended = request_->only_stages_files;
   // A full local disk is no reason to change the source, which would discard the staged files.
   if (plan_ && error.error_number != ENOSPC) {
     workers_.front().runner->submit([this] { selector_.record_failure(); }, {});
@@ -141,7 +143,7 @@ void StateTransfer::handle_round_error(const Error& error) {
 }
 
 MonotonicTime StateTransfer::poll(MonotonicTime now) {
-  if (!request_) return kNever;
+  if (!request_ || progress_.has_staging_ended) return kNever;
   if (plan_) return start_download_steps(now);
   // A step of an abandoned round may still be writing a staged file.
   if (has_busy_worker()) return kNever;
@@ -161,6 +163,10 @@ void StateTransfer::start_round() {
                                  ? Position{}
                                  : history_.get_last_position()]() -> Result<DownloadPlan> {
         CIDREL_ASSIGN_OR_RETURN(auto choice, selector_.pin_checkpoint(request, downloaded_index));
+        if (request.only_stages_files) {
+          return plan_download(environment_, choice.source, std::move(choice.manifest),
+                               request.damaged_names);
+        }
         if (choice.source >= kFirstSlotIndex) {
           const Status status = compare_member_state(environment_, choice.source, choice.manifest);
           if (!status) selector_.record_failure();
@@ -320,6 +326,10 @@ void StateTransfer::finish_round(MonotonicTime now) {
     CIDREL_PROBE("transfer.round_repeated");
     abandon_round();
     return;
+  }
+  if (request_->only_stages_files) {
+    progress_.has_staging_ended = true;
+    return abandon_round();
   }
   Worker& worker = workers_.front();
   worker.is_busy = true;

@@ -22,6 +22,8 @@ struct TransferProgress {
   CompletionEstimator estimator;  // Of `missing_bytes`.
   bool is_fetching_history = false;
   uint64_t finished_round_count = 0;
+  bool has_staging_ended =
+      false;               // See TransferRequest::only_stages_files. A full disk ends it too.
   std::string last_error;  // Empty once a later step has succeeded.
 };
 

@@ -235,6 +235,10 @@ TEST_F(SoleCopyTest, DamagedObjectIsTrimmedOnceDeclared) {
   EXPECT_FALSE(declare_range(ForkKind::kAbsentRange, {range.first, range.last + 1}));
   ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, range));
   expect_trimmed_before(0, range.first, range.last + 1);
+  // A restore skips the gaps that this finds.
+  const auto log = open_archived_log(archive_disk, {"/archive"}, "cluster", std::nullopt);
+  ASSERT_TRUE(log);
+  EXPECT_EQ(*log->find_missing_position({{1}, {2000}}), range.first);
 }
 
 TEST_F(SoleCopyTest, ToolsDoNotTakeAVanishedMountForAnExpiry) {
@@ -329,6 +333,65 @@ TEST_F(LastCopyTest, OrphanThatBeginsAmongUnhashedEntriesIsAdopted) {
   replicas[0].request_hash = compute_request_hash(40);
   ASSERT_TRUE(open_replica(0) && wait_for_repair(0));
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {40}}));
+}
+
+// No hash is known inside the gap, since the request IDs have expired.
+class BranchProofTest : public SoleCopyTest {
+ protected:
+  void SetUp() override {
+    archive_store = nullptr;
+    replicas[0].branches = {{{{1}, /*log_tag=*/5, /*view_tag=*/6}}};
+    ASSERT_TRUE(open_replica(0) && commit_through(0, 1000));
+  }
+  void expect_adoption_through(const LogBranches& branches, uint64_t last) {
+    History& history = *replicas[0].history;
+    history.append_branches(branches);
+    ASSERT_TRUE(wait_until([&] { return history.get_lost_count() == 1200 - last; }));
+    EXPECT_TRUE(check_entries(get_source(0), {{1}, {last}}));
+  }
+};
+
+TEST_F(BranchProofTest, CommittedOrphansOfTheSameBranchAreAdopted) {
+  replace_state(0, 1200);
+  expect_adoption_through(replicas[0].branches, 1000);
+}
+
+TEST_F(BranchProofTest, LaterBranchEndsTheProof) {
+  replace_state(0, 1200);
+  expect_adoption_through({{{{1}, 5, 6}, {{801}, 7, 8}}}, 800);
+}
+
+TEST_F(BranchProofTest, InheritedRangeEndsTheProof) {
+  replace_state(0, 1200);
+  replicas[0].history->add_inherited_range({{{701}, {1100}}, /*commit_epoch=*/1});
+  expect_adoption_through(replicas[0].branches, 700);
+}
+
+TEST_F(BranchProofTest, MergedBranchProvesNothing) {
+  replace_state(0, 1200);
+  expect_adoption_through({{{{1}, 5, 0}}}, 0);
+}
+
+TEST_F(LastCopyTest, MajorityReadsTheArchiveWhileAVoterIsDown) {
+  ASSERT_TRUE(open_replica(2) && archive_through(2, 1000));
+  stop_replica(2);
+  for (const ReplicaIndex index : {0U, 1U}) {
+    replicas[index].log = {.id = 8, .replaced_ids = {7}};
+    ASSERT_TRUE(open_without_history(index, 1000));
+  }
+  ASSERT_TRUE(wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {1000}}));
+}
+
+TEST_F(LastCopyTest, LearnerServesTheEntriesOfADamagedObject) {
+  replicas[0].peer_list.emplace(0, 1).set_other_members(0b10);
+  replicas[1].peer_list.emplace(kLearnerIndex, 1);
+  ASSERT_TRUE(open_replica(1));
+  options.retention_bytes = kLimitBytes;
+  ASSERT_TRUE(open_replica(0) && archive_through(0, 2000) && wait_for_trim(0, 1000));
+  ASSERT_TRUE(archive_through(1, 2000));
+  archive_disk.truncate_file(list_segments(archive_disk)[3], 100);
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
 }
 
 TEST_F(SoleCopyTest, SumProvesTheUnhashedArchiveOfAReplacedLog) {
