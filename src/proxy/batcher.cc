@@ -27,6 +27,8 @@ constexpr Duration kMaxDeferralDelay = 500ms;
 // the request timeout. It continues until a batch commits, or none has arrived for kRefusalPeriod.
 constexpr int kQuorumWaitDivisor = 5;
 constexpr Duration kRefusalPeriod = 500ms;
+// On a long path it waits for longer, since a failover or two may take this many round trips.
+constexpr int kRoundTripsPerFailover = 16;
 
 // A reply restarts the timeouts of a paused pipeline once this fraction of them has passed.
 constexpr int kRestartDivisor = 4;
@@ -600,8 +602,9 @@ void Batcher::refuse_request(Request& request) {
 
 void Batcher::refuse_without_quorum(Submitter& submitter) {
   if (now_ > refusal_end_time_) {
-    refusal_start_time_ =
-        unanswered_requests_.front().arrival_time + request_timeout_ / kQuorumWaitDivisor;
+    refusal_start_time_ = unanswered_requests_.front().arrival_time +
+                          std::max(request_timeout_ / kQuorumWaitDivisor,
+                                   kRoundTripsPerFailover * submitter.get_round_trip());
   }
   const auto is_unsent = [](const Request& request) {
     return request.state == Request::State::kQueued && !request.was_requeued;

@@ -97,6 +97,8 @@ class Submitter {
   // A leader has answered recently, and either has links to a majority, or commits without them.
   bool has_quorum() const;
   std::string describe_unavailability() const;
+  // A high quantile of the last ones to the leader, also if it has since failed.
+  Duration get_round_trip() const { return monitor_.get_round_trip(get_leader()); }
   // The normal replicas, the nearest followers first. Empty while their log is refused.
   std::vector<ReplicaIndex> list_read_sources() const;
   // The last Reply::oldest_position of `replica`.

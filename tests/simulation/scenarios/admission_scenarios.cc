@@ -229,6 +229,18 @@ TEST_P(AdmissionScenario, FailoverJustAfterAnOutageRefusesNoCommand) {
   EXPECT_EQ(overloaded_count, 0);
 }
 
+// The view change takes several round trips, and so over the second that permits a refusal on a
+// short path.
+TEST_P(AdmissionScenario, FailoverOnALongPathRefusesNoCommand) {
+  start_cluster();
+  get_network().set_conditions({.delay = 200ms});
+  Clients clients = connect_clients(1);
+  run_light_load(clients, 3s);
+  cluster_->find_leader()->crash();
+  run_light_load(clients, 4s);
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
 TEST_P(AdmissionScenario, PipelinedLogReadsWithoutAQuorumFailWithinOneRequestTimeout) {
   start_cluster();
   commit_credits(0, "alice", 1);
