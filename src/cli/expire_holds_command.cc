@@ -162,7 +162,13 @@ class ExpirySession {
       errors.push_back(status.get_error());
     }
     timeout_ = std::min(2 * timeout_, kMaxTimeout);
-    return combine_errors(errors);
+    Error error = combine_errors(errors);
+    // A proxy that is down now may accept the round later.
+    if (error.error_number == kRefusalErrorNumber && errors.size() < survey_.listed_count &&
+        !arguments_.exits_when_idle) {
+      error.error_number = 0;
+    }
+    return error;
   }
 
  private:

@@ -99,9 +99,9 @@ Result<ProxySurvey> survey_proxies(const bench::ClientOptions& options, std::str
     const std::optional<ClockOffset>& offset = *measurement;
     if (!offset) continue;
     ++survey.clock_count;
-    min_offset = std::min(min_offset, offset->maximum);
+    min_offset = std::min(min_offset, offset->minimum);
     if (offset->maximum >= -kMaxClockDifference && offset->minimum <= kMaxClockDifference) {
-      survey.clock_correction = std::min(survey.clock_correction, offset->maximum);
+      survey.clock_correction = std::min(survey.clock_correction, offset->minimum);
     } else {
       survey.contradictions.push_back(
           fmt::format("{} s {} that of {}", std::chrono::abs(offset->minimum) / 1s,

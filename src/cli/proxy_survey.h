@@ -17,7 +17,7 @@ struct ProxySurvey {
   size_t clock_count = 0;                      // Of the `clients` whose proxy reports its time.
   // One text for each proxy whose wall clock is far from the local one.
   std::vector<std::string> contradictions;
-  // At most 0. The local wall time plus this is not known to be ahead of any proxy's. Those that
+  // At most 0. The local wall time plus this is not ahead of any proxy's. Those that
   // contradict it do not count if is_clock_confirmed().
   Duration clock_correction{};
 

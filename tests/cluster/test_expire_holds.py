@@ -58,14 +58,14 @@ def run_with_clock_offset(cluster, offset, *arguments):
 
 
 @contextlib.contextmanager
-def relay_without_clock(cluster):
-    """Yields the port of a relay that hides the proxy's time, like a proxy of release 0.4.0."""
+def start_relay(cluster, edit_data):
+    """Yields the port of a relay to the proxy."""
     class Relay(socketserver.BaseRequestHandler):
         def handle(self):
             with socket.create_connection(("127.0.0.1", cluster.get_client_port())) as proxy:
                 destinations = {proxy: self.request, self.request: proxy}
                 while data := (source := select.select(destinations, [], [])[0][0]).recv(65536):
-                    destinations[source].sendall(data.replace(b"server_time", b"hidden_time"))
+                    destinations[source].sendall(edit_data(data))
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
@@ -73,6 +73,37 @@ def relay_without_clock(cluster):
             yield server.server_address[1]
         finally:
             server.shutdown()
+
+
+def relay_without_clock(cluster):
+    """Hides the proxy's time, like a proxy of release 0.4.0."""
+    return start_relay(cluster, lambda data: data.replace(b"server_time", b"hidden_time"))
+
+
+def test_slow_login_does_not_advance_the_tick(cluster):
+    def delay_login(data):
+        time.sleep(3 if b"PING" in data else 0)
+        return data
+
+    client = cluster.connect_client()
+    open_hold(client, "due")
+    with start_relay(cluster, delay_login) as port, start_expiry(
+            format_address(port), environment=create_offset_environment("+50")) as process:
+        assert process.stdout.readline() == "released 1 holds in total\n"
+    (_, command, _, time_us), = client.execute_command("LOG.READ", 2, 1, "WITHTIME")
+    assert int(command[2]) <= time_us / 10**6 + 1
+
+
+def test_refused_first_expiry_waits_for_a_proxy_that_is_down(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 2)
+    open_hold(cluster.connect_client(), "due")
+    cluster.stop_node("proxy-1")
+    with start_relay(cluster, lambda data: data.replace(b"DUEHOLDS", b"UNKNOWN1")) as port, \
+            start_expiry(format_address(port),
+                         format_address(cluster.get_client_port(1))) as process:
+        assert process.stderr.readline().startswith("warning: ")
+        cluster.start_node("proxy-1")
+        assert process.stdout.readline() == "released 1 holds in total\n"
 
 
 def test_proxies_without_a_clock_do_not_vote(cluster):
