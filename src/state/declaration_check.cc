@@ -61,6 +61,15 @@ Status check_command(const CommandSpec& command) {
       return make_error("the operation {} has the opcode {}, which takes a request ID",
                         operation.name, operation.opcode);
     }
+    // The parser gives such a word to the operation, so a client could not mean the other.
+    for (const ArgumentSpec& argument : operation.arguments) {
+      if (argument.is_optional() &&
+          (std::ranges::count(command.operations, argument.keyword, &CommandSpec::name) > 0 ||
+           std::ranges::count(command.arguments, argument.keyword, &ArgumentSpec::keyword) > 0)) {
+        return make_error("the keyword {} of the operation {} hides an operation or an option",
+                          argument.keyword, operation.name);
+      }
+    }
   }
   return {};
 }
