@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"log"
 	"math/rand"
 	"os"
 	"regexp"
@@ -24,6 +25,10 @@ const (
 // Any other error reply would recur until the command, the credentials or the cluster changes.
 var retryableReply = regexp.MustCompile(`^(TIMEOUT|OVERLOADED|NOSPACE|ERR max number of clients)`)
 
+// The library's error for any other URL may quote its password.
+var validURL = regexp.MustCompile(`^rediss?://(([\w.~!$&'()*+;=:@-]|%[0-9A-Fa-f]{2})*@)?` +
+	`([\w.-]+|\[[0-9A-Fa-f:.]+\])(:\d+)?(/\d*)?(\?[^@]*)?$`)
+
 // Client retries commands across the proxies in CIDREL_PROXIES, one command at a time.
 type Client struct {
 	urls       []string
@@ -39,6 +44,12 @@ func NewClient() *Client {
 		proxies = "redis://127.0.0.1:7400"
 	}
 	urls := strings.Split(proxies, ",")
+	for _, url := range urls {
+		if !validURL.MatchString(url) {
+			log.Fatal("CIDREL_PROXIES has a malformed URL; " +
+				"percent-encode special characters in a password")
+		}
+	}
 	random := rand.New(rand.NewSource(time.Now().UnixNano()))
 	return &Client{urls: urls, proxyIndex: random.Intn(len(urls)), random: random}
 }

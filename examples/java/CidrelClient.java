@@ -13,6 +13,10 @@ final class CidrelClient {
   // Any other error reply would recur until the command, the credentials or the cluster changes.
   private static final Pattern RETRYABLE_REPLY =
       Pattern.compile("TIMEOUT|OVERLOADED|NOSPACE|ERR max number of clients");
+  // The library's error for any other URL may quote its password.
+  private static final Pattern VALID_URL =
+      Pattern.compile("rediss?://(([\\w.~!$&'()*+;=:@-]|%[0-9A-Fa-f]{2})*@)?"
+          + "([\\w.-]+|\\[[0-9A-Fa-f:.]+\\])(:\\d+)?(/\\d*)?(\\?[^@]*)?");
   private static final long RETRY_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
   private static final int CONNECT_TIMEOUT_MS = 1000;
   // Longer than proxy.request_timeout_ms, so that it fires only for a dead proxy.
@@ -25,6 +29,15 @@ final class CidrelClient {
   private final Random random = new Random();
   private int proxyIndex = random.nextInt(urls.length);
   private Jedis connection;
+
+  CidrelClient() {
+    for (String url : urls) {
+      if (!VALID_URL.matcher(url).matches()) {
+        throw new IllegalArgumentException(
+            "CIDREL_PROXIES has a malformed URL; percent-encode special characters in a password");
+      }
+    }
+  }
 
   /**
    * Sends the same words, and so the same request ID, until a reply is not an error. After an

@@ -64,10 +64,14 @@ class CidrelClient:
         urls = os.environ.get("CIDREL_PROXIES", "redis://127.0.0.1:7400").split(",")
         options: dict[str, Any] = {"socket_timeout": SOCKET_TIMEOUT_S, "socket_connect_timeout": 1,
                                    "redis_connect_func": self.initialize_connection}
-        self.proxies = [
-            redis.Redis.from_url(url, **options,
-                                 **(TLS_OPTIONS if urlparse(url).scheme == "rediss" else {}))
-            for url in urls]
+        try:
+            self.proxies = [
+                redis.Redis.from_url(url, **options,
+                                     **(TLS_OPTIONS if urlparse(url).scheme == "rediss" else {}))
+                for url in urls]
+        except ValueError:  # Its message may quote a password.
+            raise ValueError("CIDREL_PROXIES has a malformed URL; "
+                             "percent-encode special characters in a password") from None
         for proxy in self.proxies:
             proxy.set_response_callback("INFO", parse_info)
         self.proxy_index = random.randrange(len(urls))

@@ -250,6 +250,15 @@ def test_capture_whose_refunds_cannot_be_counted_has_no_effect(service_commands,
     assert cluster.connect_client().execute_command("LOG.TAIL") == 0
 
 
+@pytest.mark.parametrize("service_commands", ["python", "go", "java"], indirect=True)
+def test_malformed_url_is_reported_without_its_password(service_commands):
+    for password in "sesame/sesame", "sesame,sesame":
+        result = run_command(*service_commands[0], input="void a hold\n", check=False, env={
+            **os.environ, "CIDREL_PROXIES": f"redis://user:{password}@127.0.0.1:1"})
+        assert result.returncode == 1 and "malformed URL" in result.stderr
+        assert "sesame" not in result.stderr
+
+
 def test_unwritable_reply_stops_the_service(service_commands, start_cluster):
     cluster = start_cluster("--replicas", 1)
     with open("/dev/full", "wb") as full_device:
