@@ -538,7 +538,7 @@ TEST_P(LogStreamScenario, TrimmedLogFallsBackToACheckpoint) {
   EXPECT_GT(count_probe_hits("protocol.checkpoint_adopted"), 0);
 }
 
-TEST_P(LogStreamScenario, SourcesThatDropOnlyCallsDelayACheckpointByOneCallTimeout) {
+TEST_P(LogStreamScenario, KnownIssueSourcesThatDropOnlyCallsDelayACheckpointByOneCallTimeout) {
   options_.replica.wal.catch_up_bytes = 0;
   start_cluster();
   start_load_without_log_reads(2);
@@ -548,8 +548,11 @@ TEST_P(LogStreamScenario, SourcesThatDropOnlyCallsDelayACheckpointByOneCallTimeo
   const RuleId cut =
       get_network().add_rule({.sources = get_replica_mask(1, 2), .types = 0, .drops_calls = true});
   get_replica(4).start();
+  const MonotonicTime start_time = world_.get_time();
   wait_until(
       "a checkpoint", [&] { return count_probe_hits("protocol.checkpoint_adopted") > 0; }, 6s);
+  const Duration transfer_delay = world_.get_time() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(transfer_delay, 2s), "transfer_delay");
   get_network().remove_rule(cut);
 }
 

@@ -67,14 +67,18 @@ class RepairScenario : public Scenario {
   }
 
   // All replicas are down afterwards. Replica 1 has the entry in its write-ahead log only.
-  void damage_only_executed_copy() {
+  void damage_only_executed_copy(int credit_count_of_replica_2 = 0) {
     options_.replica_count = 3;
     options_.replica.wal.catch_up_bytes = 0;
     start_cluster();
     ReplicaHost& leader = get_replica(0);
     ReplicaHost& follower = get_replica(1);
+    if (credit_count_of_replica_2 > 0) {
+      commit_credits(0, "account", credit_count_of_replica_2);
+      wait_for_convergence();
+    }
     get_replica(2).crash();
-    commit_credits(0, "account", 400);
+    commit_credits(0, "account", 400 - credit_count_of_replica_2);
 
     // The entry fills a history segment and causes a checkpoint. It is not archived.
     if (options_.has_archive) cluster_->set_archive_mounted(get_replica_mask(0), false);
@@ -242,6 +246,16 @@ TEST_P(RepairScenario, TransferAcrossAGapNeedsNoHeartbeatsOfAMinority) {
   commit_credits_without_replica_1();
   get_network().remove_rule(rule);
   get_replica(1).start();
+  expect_complete_history_after_catch_up();
+}
+
+// Replica 1 receives datagrams and answers calls, but none of its datagrams arrive.
+TEST_P(RepairScenario, MajorityCommitsAcrossAGapWhileTheLastCopySendsNoDatagram) {
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy(399));
+  const RuleId rule = get_network().drop_datagrams(get_replica_mask(1), kAllHosts);
+  cluster_->start_all();
+  commit_credits(0, "account", 10);
+  get_network().remove_rule(rule);
   expect_complete_history_after_catch_up();
 }
 

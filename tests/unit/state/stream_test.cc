@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/types/options.h"
 #include "unit/state/ledger_executor.h"
@@ -300,6 +301,30 @@ TEST_F(StreamTest, KnownIndexProvesThatAReadIsNewAfterManyStreamsWithoutAWrite) 
     ASSERT_THAT(execute_payload(batch), ElementsAre("1", "1 ok", "1"));
   }
   EXPECT_THAT(execute_payload(old_batch), ElementsAre("TIMEOUT"));
+}
+
+TEST_F(StreamTest, KnownIssueFirstExecutionOfADelayedReadGetsTimeout) {
+  const SharedBytes delayed_batch = build_segment({}, {"LOG.TAIL"});
+  for (uint64_t number = 1; number <= StreamTable::kSlotCount; ++number) {
+    execute_payload(build_segment({.stream_id = kStreamId + number}, Lines(4, "LOG.TAIL")));
+  }
+  execute_line("LOG.APPEND a x");
+  const Lines replies = execute_payload(delayed_batch);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replies, ElementsAre("1")), "TIMEOUT");
+}
+
+// The proxy submits the skipped commands again with the same known position.
+TEST_F(StreamTest, KnownIssueLateCopyOfAPipelineIsAnsweredOneCommandAtATime) {
+  const SharedBytes batch =
+      build_pipeline({}, {"LOG.APPEND a x", "LOG.APPEND b x", "LOG.APPEND c x"});
+  const Lines first_replies = execute_payload(batch);
+  ASSERT_EQ(execute_payload(batch), first_replies);
+  write_old_ids();
+  execute_payload(batch);
+  scheduler.run_until_idle();
+  const Lines replies = execute_payload(batch);
+  ASSERT_EQ(replies.front(), first_replies.front());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies, first_replies), "skipped");
 }
 
 TEST_F(StreamTest, SegmentThatExceedsItsBatchIsMalformed) {
