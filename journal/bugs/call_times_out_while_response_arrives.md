@@ -6,5 +6,7 @@
 - **Cause:** A call had 4 s and 16 round trips in all. Eight pages of 1.6 MiB share the link, so most were discarded and read again.
 - **Fix:** The first call that times out while bytes arrive still fails, so that a faster peer is tried. For the next two minutes,
   calls to that address continue while each timeout brings 16 KiB, for up to 32 timeouts. A stopping node extends no call.
+- **Gain:** The run at 4 Mbit/s now ends after 57 s, in one run. About half of its bytes are still those of pages that the stream has
+  requested from a second peer.
 - **Cost:** A caller that returns to a slow peer can wait two minutes for it.
 - **Test:** `RpcTest.RepeatedCallReceivesAResponseThatTakesLongerThanItsTimeout`.

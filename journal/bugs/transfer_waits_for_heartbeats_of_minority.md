@@ -8,3 +8,5 @@
 - **Test:** `TransferAcrossAGapNeedsNoHeartbeatsOfAMinority`.
 - **Suspected from the code; one scenario with damaged histories did not reproduce it:** If that peer has the page, the transfer waits for its heartbeats, because a page has no
   log ID. Each retry of a waiting transfer logs `history_lost` and `transfer_interrupted`.
+  A second attempt, `MajorityCommitsAcrossAGapWhileTheLastCopySendsNoDatagram`, did not reproduce it either. A peer that can serve a page
+  probably executes it too, and then serves its history over TCP.
