@@ -73,13 +73,14 @@ TEST_P(LimitedLinkScenario, PayloadFetchesLetTheQueueOfASlowLinkDrain) {
   EXPECT_EQ(count_small_write_errors(), 0);
 }
 
-// The burst fills a queue of 2 s, which starts a view change.
+// The burst fills a queue of 5 s, which starts a view change.
 TEST_P(LimitedLinkScenario, HeartbeatsLetTheQueueOfASlowLinkDrain) {
   options_.replica_count = 5;
   start_cluster();
-  limit_links_to_other_zones({.megabits_per_second = 4, .queue_bytes = 1'000'000});
+  world_.run_for(1s);
+  limit_links_to_other_zones({.megabits_per_second = 5, .queue_bytes = 3'000'000});
   Clients clients = connect_clients(1);
-  send_appends(clients, kLargestPayloadBytes, 16);
+  send_appends(clients, kLargestPayloadBytes, 32);
   collect_replies(clients);
   world_.run_for(10s);
   EXPECT_EQ(count_small_write_errors(), 0);
