@@ -60,6 +60,7 @@ CommandSpec declare_write(Opcode opcode, std::string_view name, std::string_view
   }
   CommandSpec spec = declare_command(opcode, name, std::move(arguments));
   spec.kind = CommandKind::kWrite;
+  spec.frees_memory = opcode == kCapture || opcode == kRelease || opcode == kExpire;
   spec.summary = summary;
   return spec;
 }

@@ -191,7 +191,12 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   if (connections.empty()) return false;
   builder_.clear();
   read_replies_ = {};
-  header_ = {.kind = submitter.has_space() ? BatchKind::kNormal : BatchKind::kLookupOnly,
+  separates_shrinking_writes_ = !submitter.has_space() && submitter.accepts_shrinking_writes(now_);
+  const RequestQueue& first_queue = connections.front().queued_requests;
+  const bool has_space =
+      submitter.has_space() || (separates_shrinking_writes_ && !first_queue.empty() &&
+                                first_queue.front().spec->frees_memory);
+  header_ = {.kind = has_space ? BatchKind::kNormal : BatchKind::kLookupOnly,
              .known_position = submitter.get_known_position(),
              .wall_time_us = now.local.time_since_epoch() / 1us};
   trailer_ = {.known_index = submitter.get_commit_point()};
@@ -374,6 +379,10 @@ void Batcher::unindex_request(Request& request) {
 }
 
 bool Batcher::has_capacity_for(const Request& request) const {
+  if (separates_shrinking_writes_ &&
+      request.spec->frees_memory != (header_.kind == BatchKind::kNormal)) [[unlikely]] {
+    return false;
+  }
   // Without a submitted command, the connection's segment has no gap. In those bytes, the largest
   // command has room for its marker and for BatchAttributes::has_exact_since.
   const size_t unused_bytes = request.connection->submitted_count == 0 ? sizeof(SegmentGap) : 0;

@@ -88,6 +88,8 @@ struct CommandSpec {
   bool allows_transfer_role = false;
   // A proxy refuses the command or operation while the cluster has a lower execution version.
   uint32_t min_execution_version = 1;
+  // This write usually shrinks the state, so it is still accepted while only memory is exhausted.
+  bool frees_memory = false;
 
   bool is_write() const { return kind == CommandKind::kWrite; }
   bool has_request_id() const { return is_write() || opcode == kRequestGetOpcode; }

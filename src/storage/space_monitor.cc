@@ -75,8 +75,9 @@ void SpaceMonitor::start_measurement(MonotonicTime now, const StateTable& table,
     state_limit_.update(subtract_saturating(limit + limit / 8, state_bytes), limit / 8);
     // After a restart with a lower limit, a state that does not grow still serves reads.
     if (!loaded_bytes_) loaded_bytes_ = state_bytes;
-    const uint64_t max_bytes =
-        std::max(limit, *loaded_bytes_) + std::max(kMinStateOvershootBytes, limit / 32);
+    const uint64_t overshoot_bytes = std::max(kMinStateOvershootBytes, limit / 32);
+    const uint64_t max_bytes = std::max(limit, *loaded_bytes_) + overshoot_bytes;
+    has_state_margin_ = state_bytes <= max_bytes - overshoot_bytes / 2;
     const bool is_overgrown = state_bytes > max_bytes && is_memory_low();
     if (!std::exchange(is_state_overgrown_, is_overgrown) && is_overgrown) {
       log_event(LogLevel::kError, "space_exhausted",
@@ -129,6 +130,16 @@ void SpaceMonitor::apply_measurement(const Measurement& measurement) {
 
 bool SpaceMonitor::has_space() const {
   return std::ranges::count(list_resources(), SpaceLevel::kExhausted, &Resource::level) == 0 &&
+         pending_merge_bytes_ <= get_usable_disk_bytes();
+}
+
+bool SpaceMonitor::accepts_shrinking_writes() const {
+  const auto blocks_all_writes = [this](const Resource* resource) {
+    return resource->level == SpaceLevel::kExhausted && resource != &memory_ &&
+           resource != &state_limit_;
+  };
+  return std::ranges::none_of(list_resources(), blocks_all_writes) && has_state_margin_ &&
+         memory_.available_bytes >= memory_.reserve_bytes / 2 &&
          pending_merge_bytes_ <= get_usable_disk_bytes();
 }
 

@@ -42,6 +42,8 @@ class SpaceMonitor {
   void reset_loaded_bytes() { loaded_bytes_.reset(); }
 
   bool has_space() const;
+  // Whether every resource but the memory has space, and that has half of its margin left.
+  bool accepts_shrinking_writes() const;
   // Whether the state has grown far beyond its share, and memory is low. The writes of a majority
   // with more memory cause that.
   bool is_state_overgrown() const { return is_state_overgrown_; }
@@ -87,6 +89,7 @@ class SpaceMonitor {
   uint64_t pending_merge_bytes_ = 0;
   std::optional<uint64_t> loaded_bytes_;
   bool is_state_overgrown_ = false;
+  bool has_state_margin_ = true;  // It has used less than half of the allowed overshoot.
   SpaceForecast disk_forecast_;
   Duration time_until_exhaustion_ = SpaceForecast::kMaxPrediction;
   bool is_exhaustion_predicted_ = false;

@@ -54,6 +54,9 @@ class StorageEngine final : public Application, private CommitObserver {
   Position get_oldest_position() const override { return history_->get_oldest_position(); }
   Position get_commit_position() const override { return executor_.get_committed().position; }
   bool has_space() const override { return space_monitor_.has_space(); }
+  bool accepts_shrinking_writes() const override {
+    return space_monitor_.accepts_shrinking_writes();
+  }
   LogIndex get_log_save_index() const override { return log_saver_.get_save_index(); }
   void confirm_log_execution(LogIndex save_index, LogIndex executed_index) override {
     log_saver_.confirm_execution(save_index, executed_index);

@@ -220,7 +220,13 @@ void ReplicaMonitor::record_missing_answer(MonotonicTime now, ReplicaIndex respo
   if (info.last_result_time < time) info.exclusion_end_time = now + kResponderExclusion;
 }
 
-bool ReplicaMonitor::has_space(MonotonicTime now) const {
+void ReplicaMonitor::record_shrink_permit(MonotonicTime now, ReplicaIndex replica) {
+  // Longer than the longest interval between the probes of an idle proxy.
+  constexpr Duration kPermitLifetime = 1s;
+  replicas_[replica].shrink_permit_end_time = now + kPermitLifetime;
+}
+
+bool ReplicaMonitor::has_space(MonotonicTime now, bool is_shrinking) const {
   uint32_t spacious_count = 0;
   uint32_t full_count = 0;
   // A replica that cannot reach a full leader stays in its view change, and is still a part of the
@@ -229,7 +235,8 @@ bool ReplicaMonitor::has_space(MonotonicTime now) const {
     const ReplicaInfo& info = replicas_[replica];
     if (is_alive(now, replica) &&
         (info.state == ReplicaState::kNormal || info.state == ReplicaState::kViewChange)) {
-      ++(info.has_space ? spacious_count : full_count);
+      const bool has_permit = is_shrinking && now < info.shrink_permit_end_time;
+      ++(info.has_space || has_permit ? spacious_count : full_count);
     }
   });
   return full_count == 0 || spacious_count >= quorums_.get_majority();

@@ -70,7 +70,9 @@ class ReplicaMonitor {
   }
   const ClusterClock& get_clock() const { return clock_; }
 
-  bool has_space(MonotonicTime now) const;
+  void record_shrink_permit(MonotonicTime now, ReplicaIndex replica);
+  // With `is_shrinking`, a recent ShrinkPermit counts as space.
+  bool has_space(MonotonicTime now, bool is_shrinking = false) const;
   Position get_oldest_position(ReplicaIndex replica) const {
     return replicas_[replica].oldest_position;
   }
@@ -82,6 +84,7 @@ class ReplicaMonitor {
   struct ReplicaInfo {
     ReplicaState state = ReplicaState::kRestarting;
     bool has_space = true;
+    MonotonicTime shrink_permit_end_time;
     bool can_relay = false;
     bool has_leader_link = false;
     bool has_many_proxies = false;

@@ -192,7 +192,12 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   LogId log_id;
   std::optional<Message> decoded = decode_message(message, &log_id);
   if (Reply* reply = decoded ? std::get_if<Reply>(&*decoded) : nullptr)
-    handle_reply(now, source, *reply, log_id);
+    return handle_reply(now, source, *reply, log_id);
+  const auto* permit = decoded ? std::get_if<ShrinkPermit>(&*decoded) : nullptr;
+  if (permit && permit->proxy_incarnation == incarnation_ && log_id == get_log_id() &&
+      source.value < quorums_.get_replica_count()) {
+    monitor_.record_shrink_permit(now.monotonic, source.value);
+  }
 }
 
 void Submitter::handle_reply(ClockReading now, PeerId source, Reply& reply, LogId log_id) {

@@ -94,6 +94,10 @@ class Submitter {
   void set_position_watched(bool is_watched) { is_position_watched_ = is_watched; }
   // False when replicas are full, and no majority has space.
   bool has_space() const { return has_space_; }
+  // The same for the writes with CommandSpec::frees_memory.
+  bool accepts_shrinking_writes(MonotonicTime now) const {
+    return monitor_.has_space(now, /*is_shrinking=*/true);
+  }
   // A leader has answered recently, and either has links to a majority, or commits without them.
   bool has_quorum() const;
   std::string describe_unavailability() const;

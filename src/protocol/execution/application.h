@@ -65,6 +65,8 @@ class Application {
   virtual LogIndex get_position_conflict_index() const { return {}; }
   // False when writes should be refused because disk or memory is nearly exhausted.
   virtual bool has_space() const = 0;
+  // While has_space() is false: whether only memory is lacking, and writes that free it still fit.
+  virtual bool accepts_shrinking_writes() const { return false; }
 
   // Called on the leader about once a second, when its whole log is executed. Returns a payload to
   // append, for a setting that changes only by a log entry.

@@ -20,6 +20,7 @@ struct StorageProgress {
   LogIndex final_index;
   Position commit_position;
   bool has_space = true;
+  bool accepts_shrinking_writes = false;
   std::optional<uint64_t> wait_progress;  // Set while the next entry is blocked.
   bool is_discard_prepared = false;
   uint64_t executed_bytes = 0;     // Counts the payloads.
@@ -67,6 +68,7 @@ class StorageClient {
     return index == reported_final_index_ ? progress_.commit_position : Position();
   }
   bool has_space() const { return progress_.has_space; }
+  bool accepts_shrinking_writes() const { return progress_.accepts_shrinking_writes; }
   bool is_blocked() const { return progress_.wait_progress.has_value(); }
   uint64_t get_wait_progress() const { return progress_.wait_progress.value_or(0); }
   uint64_t get_executed_bytes() const { return progress_.executed_bytes; }

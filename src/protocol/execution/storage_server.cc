@@ -260,9 +260,11 @@ class StorageServer::Implementation {
   }
 
   StorageProgress make_progress() {
+    const bool has_space = application_.has_space();
     return {final_index_,
             application_.get_commit_position(),
-            application_.has_space(),
+            has_space,
+            !has_space && application_.accepts_shrinking_writes(),
             is_blocked_ ? std::optional(application_.get_wait_progress()) : std::nullopt,
             is_preparing_discard_ && application_.prepare_discard(),
             executed_bytes_,

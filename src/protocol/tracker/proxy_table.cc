@@ -228,6 +228,8 @@ void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
   reply.leader_start = leader_start_;
   if (reply.state != ReplicaState::kNormal && reply.state != ReplicaState::kViewChange)
     reply.disk_mark = {};
+  if (session.address && !reply.has_space && context_.execution.accepts_shrinking_writes())
+    context_.outbox.send(*session.address, ShrinkPermit{reply.proxy_incarnation});
   if (session.address) context_.outbox.send(*session.address, reply);
   if (session.relay && policy_) {
     const Bytes encoded(context_.outbox.encode(reply));

@@ -395,12 +395,19 @@ struct ShutdownWait {
   CIDREL_FIELDS(awaited_peers)
 };
 
+// Precedes each direct Reply without `has_space` while the sender accepts the writes with
+// CommandSpec::frees_memory. Release 0.4.0 drops this message.
+struct ShrinkPermit {
+  uint64_t proxy_incarnation = 0;
+  CIDREL_FIELDS(proxy_incarnation)
+};
+
 // The order of the alternatives is part of the wire format.
 using Message = std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
                              PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest,
                              RecoveryReply, Relayed, ForwardedBatch, GroupResults, SupplyRequest,
                              ViewHistory, ZoneCopy, LearnerRequest, LearnerReply, LearnerCommit,
-                             DigestRequest, DigestReply, ShutdownWait>;
+                             DigestRequest, DigestReply, ShutdownWait, ShrinkPermit>;
 
 // Returns nothing for another version, a malformed message, or a field outside its range. Every
 // message ends with its sender's LogId, which is stored in `log_id` unless that is null.

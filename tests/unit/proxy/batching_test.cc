@@ -168,6 +168,32 @@ TEST_F(BatchingTest, HeaderCarriesThePositionTheTimeAndTheLackOfSpace) {
   EXPECT_NEAR(batches[1].header.wall_time_us, time_us, 1000);
 }
 
+TEST_F(BatchingTest, OnlyWritesThatFreeMemoryPassItsExhaustion) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  const auto send_pipeline = [&](bool lacks_only_memory) {
+    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+      get_application(index).is_space_available = false;
+      get_application(index).lacks_only_memory = lacks_only_memory;
+    }
+    scheduler_.run_for(2s);
+    const size_t first_index = get_application().batches.size();
+    send_command(id, {"LEDGER.HOLD", "first", "account", "1"});
+    send_command(id, {"LEDGER.RELEASE", "release", "hold"});
+    send_command(id, {"LEDGER.HOLD", "second", "account", "1"});
+    scheduler_.run_for(1s);
+    std::vector<std::string> executed_ids;
+    for (const auto& batch : std::span(get_application().batches).subspan(first_index)) {
+      if (batch.header.kind == BatchKind::kNormal)
+        executed_ids.insert(executed_ids.end(), batch.commands.begin(), batch.commands.end());
+    }
+    EXPECT_THAT(list_batches().back(), testing::Contains("second"));
+    return executed_ids;
+  };
+  EXPECT_THAT(send_pipeline(/*lacks_only_memory=*/true), ElementsAre("release"));
+  EXPECT_THAT(send_pipeline(/*lacks_only_memory=*/false), testing::IsEmpty());
+}
+
 TEST_F(BatchingTest, VoidBatchYieldsTimeoutAndIsNotResubmitted) {
   start_proxy();
   const ConnectionId id = connect_client();

@@ -35,6 +35,7 @@ class RecordingApplication : public Application {
   void commit(LogIndex index, View) override { commit_index_ = index; }
   Position get_commit_position() const override { return positions_[commit_index_.value]; }
   bool has_space() const override { return is_space_available; }
+  bool accepts_shrinking_writes() const override { return lacks_only_memory; }
   Position get_oldest_position() const override {
     return is_history_available ? oldest_position : Position{};
   }
@@ -53,6 +54,7 @@ class RecordingApplication : public Application {
 
   std::vector<ExecutedBatch> batches;
   bool is_space_available = true;
+  bool lacks_only_memory = false;
   BatchOutcome outcome = BatchOutcome::kExecuted;
   std::optional<Deferral> deferral;  // The reply to the deferrable request ID "old".
   // These affect read_history() and get_oldest_position() only.

@@ -135,10 +135,25 @@ TEST_F(SpaceRecoveryTest, ReleasedHoldsEndTheExhaustionOfTheStatesShare) {
     commit_line(fmt::format("LEDGER.HOLD h{} account 1", hold_count));
     run_for(1ms);
   }
+  EXPECT_TRUE(storage->accepts_shrinking_writes());
   for (int number = 0; number < hold_count / 4; ++number)
     commit_line(fmt::format("LEDGER.RELEASE r{0} h{0}", number));
   run_for(20ms);
   EXPECT_TRUE(storage->has_space()) << storage->describe_shortage();
+}
+
+TEST_F(SpaceRecoveryTest, ShrinkingWritesNeedTheDiskAndHalfOfTheMemorysReserve) {
+  open_with_rare_checkpoints();
+  const auto accepts_shrinking_writes_with = [this](uint64_t available_bytes) {
+    memory = {.available_bytes = available_bytes, .total_bytes = 1600};
+    run_for(20ms);
+    EXPECT_FALSE(storage->has_space());
+    return storage->accepts_shrinking_writes();
+  };
+  EXPECT_TRUE(accepts_shrinking_writes_with(50));
+  EXPECT_FALSE(accepts_shrinking_writes_with(49));
+  limit_disk(0);
+  EXPECT_FALSE(accepts_shrinking_writes_with(50));
 }
 
 class OvergrownStateTest : public SpaceRecoveryTest {
