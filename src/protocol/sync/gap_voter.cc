@@ -53,7 +53,14 @@ bool GapVoter::is_needed() {
     return peer.is_voting(now, metadata.view) && peer.heartbeat.sync_point >= leader.stored_index &&
            peer.last_receive_time > now - kVoterTimeout;
   });
-  return leader.stored_index > context_.log.get_last_index() &&
+  // Only the leader's final index has a known position, without which no transfer could skip a gap
+  // in the history before the anchor. No reply precedes the leader's execution anyway.
+  const LogIndex final_index = leader.execution.final_index;
+  const bool has_anchor_position =
+      final_index >= leader.base_index && final_index > context_.log.get_last_index() &&
+      (final_index >= leader_commit_point_ ||
+       leader.execution.unexecuted_bytes <= context_.options.log_memory_bytes / 8);
+  return leader.stored_index > context_.log.get_last_index() && has_anchor_position &&
          count_replicas(voters | get_mask(context_.get_leader())) <
              context_.quorums.get_majority() &&
          context_.is_due(commit_time_ + kVoterTimeout / 3);
@@ -62,17 +69,11 @@ bool GapVoter::is_needed() {
 void GapVoter::start_fetcher() {
   const Heartbeat& leader = context_.peers[context_.get_leader()].heartbeat;
   const GapSuffix& suffix = context_.gap_suffix;
-  // Only the leader's final index has a known position. It trails the commit point briefly.
-  const LogIndex final_index = leader.execution.final_index;
-  const bool has_position =
-      final_index >= leader.base_index && final_index > context_.log.get_last_index() &&
-      leader.execution.unexecuted_bytes <= context_.options.log_memory_bytes / 8;
-  anchor_ = suffix.get_anchor().value_or(
-      GapAnchor{.view = context_.get_view(),
-                .index = has_position ? final_index : leader_commit_point_,
-                .view_start_index = leader.view_start_index,
-                .designated_quorum = designated_quorum_,
-                .min_position = has_position ? leader.commit_position : Position()});
+  anchor_ = suffix.get_anchor().value_or(GapAnchor{.view = context_.get_view(),
+                                                   .index = leader.execution.final_index,
+                                                   .view_start_index = leader.view_start_index,
+                                                   .designated_quorum = designated_quorum_,
+                                                   .min_position = leader.commit_position});
   const LogIndex last_index = std::max(anchor_.index, suffix.get_last_index());
   fetcher_.emplace(context_, context_.get_leader(), last_index + 1);
   fetcher_->keep_fetching_beside_stream();

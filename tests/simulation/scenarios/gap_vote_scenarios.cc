@@ -83,6 +83,26 @@ TEST_P(GapVoteScenario, TransferSkipsAHistoryGapBeforeTheAnchor) {
   EXPECT_GT(count_missing_entries(2), 0u);
 }
 
+TEST_P(GapVoteScenario, TransferSkipsAHistoryGapAlsoIfTheLeadersExecutionLagged) {
+  start_cluster_with_trimmed_log();
+  const int64_t position = append_large_entry();
+  commit_credits(0, "alice", 100);
+  ASSERT_NO_FATAL_FAILURE(damage_leader_history(position));
+  get_replica(0).delay_storage_queue(ReplicaHost::kRequests, 300ms);
+  for (int number = 0; number < 10; ++number) {
+    send_command(0, {"LOG.APPEND", fmt::format("late-{}", number), Bytes(1000, 'x')});
+    world_.run_for(5ms);
+  }
+  get_replica(1).crash();
+  send_command(0, {"LOG.APPEND", "waiting", "x"});
+  const RuleId rule = drop_calls_of_replica_2();
+  get_replica(2).start();
+  wait_until("a vote after the gap", [&] { return has_gap(2); });
+  get_network().remove_rule(rule);
+  wait_until("the end of the gap", [&] { return !has_gap(2); });
+  wait_until("a gap in the history", [&] { return count_missing_entries(2) > 0; });
+}
+
 TEST_P(GapVoteScenario, TransferKeepsTheLastCopyOfAnEntryAfterTheAnchor) {
   start_cluster_with_trimmed_log();
   const RuleId rule = commit_after_gap();
