@@ -13,9 +13,27 @@ GuardedStore::GuardedStore(std::shared_ptr<ObjectStore> store, FileSystem& file_
       peers_(std::move(peers)) {}
 
 Status GuardedStore::put_object(const std::string& key, ByteView content, TaskRunner* runner) {
-  CIDREL_RETURN_IF_ERROR(check_prefix(key.substr(0, key.find('/'))));
+  const std::string root = key.substr(0, key.find('/'));
+  if (!store_->check_prefix(root)) {
+    CIDREL_RETURN_IF_ERROR(check_prefix(root));
+    is_marker_unreplicated_ = true;
+  }
   CIDREL_RETURN_IF_ERROR(store_->put_object(key, content, runner));
   write_marker();
+  return is_marker_unreplicated_ ? replicate_marker() : Status();
+}
+
+// Any majority that later confirms a new archive then includes a replica that knows better.
+Status GuardedStore::replicate_marker() {
+  const std::vector<ReplicaIndex> peers = peers_.list_peers();
+  size_t answer_count = 0;
+  for (const ReplicaIndex peer : peers)
+    answer_count += client_.call(peer, kArchiveMarkerMethod, get_location()).is_ok();
+  if (2 * answer_count < peers.size()) {
+    return make_error("only {} of {} peers have recorded the new archive {}", answer_count,
+                      peers.size(), get_location());
+  }
+  is_marker_unreplicated_ = false;
   return {};
 }
 
@@ -66,9 +84,11 @@ Status GuardedStore::check_prefix(const std::string& prefix) {
 }
 
 void GuardedStore::register_methods(RpcRegistry& registry) {
-  registry.register_method(kArchiveMarkerMethod, [this](ByteView) -> Result<Bytes> {
-    return has_marker() ? get_location() : Bytes();
-  });
+  registry.register_method(kArchiveMarkerMethod,
+                           [this](ByteView created_location) -> Result<Bytes> {
+                             if (created_location == get_location()) write_marker();
+                             return has_marker() ? get_location() : Bytes();
+                           });
 }
 
 bool GuardedStore::has_marker() {

@@ -33,6 +33,8 @@ class GuardedStore final : public ObjectStore {
  private:
   bool has_marker();
   void write_marker();
+  // Fails unless a majority has the marker afterwards.
+  Status replicate_marker();
 
   const std::shared_ptr<ObjectStore> store_;
   FileSystem& file_system_;
@@ -41,6 +43,8 @@ class GuardedStore final : public ObjectStore {
   const PeerList peers_;
   std::mutex marker_mutex_;
   std::atomic<bool> has_marker_ = false;
+  // This store has created the prefix, and no majority is known to have recorded that.
+  std::atomic<bool> is_marker_unreplicated_ = false;
 };
 
 }  // namespace cidrel

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <deque>
 #include <thread>
 
 #include "disk/posix_file_system.h"
@@ -78,6 +79,26 @@ TEST(GuardedStoreTest, ArchiveThatAPeerCreatesDuringTheCheckIsNotTakenForUnmount
                         .list_keys("cluster", "cluster/", /*max_count=*/10, nullptr);
   ASSERT_TRUE(keys) << keys.get_error().message;
   EXPECT_THAT(*keys, testing::ElementsAre("cluster/first.fork"));
+}
+
+// Only replica 0 has mounted the archive, and it fails just after it has created the directory.
+TEST(GuardedStoreTest, MajorityLearnsOfANewArchiveAtItsFirstUpload) {
+  simulation::Scheduler scheduler(1);
+  simulation::SimulatedRpcServers servers;
+  simulation::SimulatedRpcClient client(scheduler, servers);
+  std::deque<simulation::SimulatedFileSystem> disks;
+  std::deque<GuardedStore> stores;
+  for (const ReplicaIndex index : {0U, 1U, 2U}) {
+    simulation::SimulatedFileSystem& disk = disks.emplace_back(scheduler);
+    ASSERT_TRUE(disk.create_directories("/archive"));
+    stores.emplace_back(create_directory_store(disk, "/archive", "any"), disk, "/marker", client,
+                        PeerList(index, 3));
+  }
+  for (const ReplicaIndex index : {0U, 1U})
+    stores[index].register_methods(servers.get_server(index));
+  ASSERT_TRUE(stores[0].put_object("cluster/first.fork", "\n", nullptr));
+  servers.get_server(0).stop();
+  EXPECT_FALSE(stores[2].put_object("cluster/first.fork", "\n", nullptr));
 }
 
 class ArchiveStoreTest : public testing::Test, protected HistoryHarness {
