@@ -138,7 +138,10 @@ Status align_checkpoint(FileSystem& file_system, const std::string& directory,
   manifest.summary.point = first.previous;
   manifest.view = first.view;
   manifest.streams = alignment.streams;
-  if (const LogBranch branch = branches.find_branch(alignment.position + 1); branch.log_tag != 0) {
+  // The replay itself derives the first branch of a log. It would take the log tag of later
+  // branches from `alignment.position`, which is not in that log.
+  const LogBranch branch = branches.find_branch(alignment.position + 1);
+  if (branch.log_tag != 0 && branch.log_tag == branches.find_branch(alignment.position).log_tag) {
     manifest.branches.append_branches({{branch}});
     manifest.branch_view = first.point.key.view;
   }

@@ -168,14 +168,8 @@ def test_restore_without_manifests_offers_the_writes_after_a_changed_window(star
         start_cluster, "--set=dedup.retention_commands=5000", later_option=window_option,
         uses_references=uses_references)
     target = create_target(start_cluster, source, window_option)
-    try:
-        restore_unconfirmed(target, "--from", source.get_data_directory("replica-0"),
-                            "--position", len(entries))
-    except AssertionError as error:
-        # Only some runs show this known issue, so the mark cannot be strict.
-        if uses_references and "belongs to another log" in str(error):
-            pytest.xfail("restore refuses reference segments after a changed window")
-        raise
+    restore_unconfirmed(target, "--from", source.get_data_directory("replica-0"),
+                        "--position", len(entries))
     target.start()
     assert read_log(target) == entries
 
