@@ -8,6 +8,7 @@
 - **Fix:** `expire-holds` closes 8 holds with each write.
 - **Cost:** It logs eight times as many entries. Its highest rate was not measured again.
 - **Open:** A client's own writes can still close 64 holds each. Counting records instead of positions would change
-  which retries a batch settles, and so the batch format and the order of writes.
+  which retries a batch settles, and so the batch format and the order of writes. The freed memory now returns while
+  memory is low, so later writes should end `NOSPACE` without a restart. That was not measured on processes.
 - **Test:** `test_each_entry_closes_few_holds`, and the expected failure
   `KnownIssueWritesThatCloseManyHoldsStayInMemory`.

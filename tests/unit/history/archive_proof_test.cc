@@ -1,6 +1,7 @@
 // A replica deletes only what a reader finds in the archive, and inherits only what it has proven.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "disk/block_file.h"
 #include "support/metric_table.h"
@@ -384,6 +385,13 @@ TEST_F(ArchiveProofTest, MoveToACopyWithAGapIsRefused) {
   const Status status = open_replica(0);
   ASSERT_FALSE(status);
   EXPECT_THAT(status.get_error().message, HasSubstr("lacks position"));
+}
+
+TEST_F(ArchiveProofTest, KnownIssueMoveAcceptsACopyWithADamagedObject) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  archive_disk.flip_bit(list_segments(archive_disk)[3], 999);
+  archive_store = copy_archive("/new");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(open_replica(0)), "Actual: true");
 }
 
 TEST_F(ArchiveProofTest, MoveAtTheUpgradeToACopyWithoutTheOldestObjectIsRefused) {

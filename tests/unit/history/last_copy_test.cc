@@ -314,6 +314,26 @@ TEST_F(UnhashedOrphanTest, ThoseOfAnotherLogStayUnproven) {
   ASSERT_TRUE(wait_until([&] { return replicas[0].history->get_lost_count() == 1000; }));
 }
 
+// The later writes' request IDs have expired, so nothing gives the request hash at position 1000.
+TEST_F(UnhashedOrphanTest, KnownIssueLastCopyWithoutAProofIsNotAdopted) {
+  ASSERT_TRUE(commit_unhashed_through(0, 1000));
+  replace_state(0, 1200);
+  const History& history = *replicas[0].history;
+  ASSERT_TRUE(wait_until([&] { return history.get_lost_count() == history.get_missing_count(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.get_lost_count(), 200), "1200");
+}
+
+TEST_F(SoleCopyTest, KnownIssueCorruptBlockIsUnnoticedUntilItIsRead) {
+  archive_store = nullptr;
+  ASSERT_TRUE(open_replica(0) && commit_through(0, 2000));
+  replicas[0].disk.flip_bit(list_segments(replicas[0].disk)[3], 999);
+  run_for(1s);
+  const History& history = *replicas[0].history;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(history.get_missing_count(), 0), "get_missing_count");
+  EXPECT_FALSE(check_entries(get_source(0), {{1}, {2000}}));
+  EXPECT_TRUE(wait_until([&] { return history.get_missing_count() > 0; }));
+}
+
 // A backfill has joined both kinds of entries in one segment.
 TEST_F(LastCopyTest, OrphanThatBeginsAmongUnhashedEntriesIsAdopted) {
   archive_store = nullptr;

@@ -1,5 +1,7 @@
 // A sector that fails every read until it is written.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/wal/wal_harness.h"
 #include "wal/segmented_log.h"
 
@@ -24,6 +26,13 @@ TEST_F(UnreadableSectorTest, FreeSpaceDoesNotPreventTheStart) {
   flush_records(30, 100);
   ASSERT_TRUE(open_log());
   expect_complete_replay();
+}
+
+// Nothing else shows whether that block has an acknowledged record.
+TEST_F(UnreadableSectorTest, KnownIssueFirstFreeBlockPreventsTheStart) {
+  flush_records(2, 100);
+  disk.make_unreadable(get_segment_path(1), 2 * kWalBlockBytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(open_log()), "Actual: false");
 }
 
 TEST_F(UnreadableSectorTest, RecordStillPreventsTheStart) {
