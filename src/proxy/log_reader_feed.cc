@@ -70,7 +70,9 @@ uint64_t LogReader::choose_feed_reply_bytes(MonotonicTime now) {
 
 bool LogReader::join_feed(MonotonicTime now, ClientId client_id, Read& read) {
   const LogReadRange range = read.range;
-  Feed* const chosen_feed = read.may_use_feed ? choose_feed(now, read) : nullptr;
+  // A feed answers only with the whole range, which has outlasted a timeout if there is a limit.
+  const bool may_join = read.may_use_feed && !page_limits_.contains(range.from);
+  Feed* const chosen_feed = may_join ? choose_feed(now, read) : nullptr;
   if (chosen_feed == nullptr) return false;
   Feed& feed = *chosen_feed;
   const Position next_position = feed.entries.get_next_position();

@@ -503,6 +503,25 @@ TEST_F(LiveFeedTest, ConsumerJustBeforeANewFeedDoesNotWaitForBacklogs) {
   }
 }
 
+TEST_F(LiveFeedTest, ConsumerGetsSmallerPagesAfterATimeoutOnASlowLink) {
+  for (int index = 0; index < 100; ++index) {
+    send_command(writer_, {"LOG.APPEND", "id", Bytes(60'000, 'x')});
+    receive_bytes(writer_);
+  }
+  transfer_time_per_byte_ = 4us;  // The entries take 24 s.
+  int from = 6;
+  for (int timeout_count = 0; from <= 105;) {
+    send_command(consumers_[5], {"LOG.READ", std::to_string(from), "1000"});
+    const Bytes reply = receive_bytes(consumers_[5], options_.request_timeout + 100ms);
+    if (reply.starts_with('*')) {
+      from += std::stoi(reply.substr(1));
+    } else {
+      ASSERT_THAT(reply, StartsWith("-TIMEOUT"));
+      ASSERT_LE(++timeout_count, 3) << from;
+    }
+  }
+}
+
 TEST_F(LiveFeedTest, UnreadableEntriesDelayOnlyTheirReaders) {
   append_entries(4995);
   update_applications([](auto& application) { application.first_loaded_position = {3}; });
