@@ -165,10 +165,34 @@ bool is_sibling_loss(const LocalMember& own, const MembershipReport& report) {
          has_accepted_loss_since(lineage, report.log.view, *ancestor);
 }
 
-// Whether the member has joined an accepted loss that has neither a majority nor an entry.
-bool is_in_unfinished_loss(const LocalMember& own) {
+// Whether the member has joined an accepted loss that has no majority, and can hold only entries
+// of `serving` and its ancestors.
+bool may_abandon_accepted_loss(const LocalMember& own, const ReportedLog& serving) {
+  const View entry_view = own.log.get_point(own.log.get_last_index()).key.view;
   return !own.lineage.is_established && !own.lineage.is_renewed &&
-         get_epoch(own.log.get_point(own.log.get_last_index()).key.view) < get_epoch(own.view);
+         own.lineage.replaces_log(serving.lineage.id) &&
+         get_epoch(entry_view) <= get_epoch(serving.view) &&
+         get_epoch(entry_view) < get_epoch(own.view) &&
+         std::ranges::all_of(
+             own.lineage.replaced_ids,
+             [&](LogId id) {
+               return id == serving.lineage.id || serving.lineage.replaces_log(id);
+             });
+}
+
+// An unfinished takeover cannot be joined, but its epoch shows that an earlier one has finished.
+std::optional<MembershipDecision> find_replaced_successor(const LocalMember& own, LogId own_id,
+                                                          Reports reports) {
+  const auto successor = std::ranges::find_if(reports, [&](const MembershipReport& report) {
+    return is_provisional(report.membership) && report.membership.epoch > get_epoch(own.view) &&
+           report.log.lineage.replaces_log(own_id);
+  });
+  if (successor == reports.end() || !is_log_served(reports, own_id)) return std::nullopt;
+  return MembershipDecision{
+      Action::kStop, *successor,
+      fmt::format("accept-loss has replaced log_id {:?}, and {} awaits the end of a further "
+                  "accept-loss; finish that, and restart this replica",
+                  format_log_id(own_id), successor->log.name)};
 }
 
 }  // namespace
@@ -272,6 +296,7 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
   if (is_log_served(reports, own_id)) serving_time_ = now;
   const MonotonicTime predecessor_time = std::exchange(predecessor_time_, kNever);
   if (auto decision = find_continuation(own, own_id, reports)) return decision;
+  if (auto decision = find_replaced_successor(own, own_id, reports)) return decision;
   if (auto decision = find_forked_log(own, reports)) return decision;
   if (auto decision = find_unknown_successor(now, own, reports)) return decision;
   const bool is_in_use = now - kOutageTimeout < serving_time_ || is_log_in_use(reports, own_id);
@@ -361,7 +386,7 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_serving_lo
        now - kOutageTimeout < predecessor_time_)) {
     return std::nullopt;
   }
-  if (own.lineage.replaces_log(lineage.id) && is_in_unfinished_loss(own))
+  if (may_abandon_accepted_loss(own, serving.log))
     return MembershipDecision{Action::kDiscard, serving};
   const bool is_sibling_renewal = lineage.is_renewed && !own.lineage.replaces_log(lineage.id) &&
                                   own.lineage.replaces_log(lineage.get_predecessor_id()) &&

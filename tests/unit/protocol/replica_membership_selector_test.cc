@@ -147,6 +147,34 @@ TEST_F(ReplicaMembershipSelectorTest, StopsForUnknownAnnouncedVotersOnlyIfTwoMem
   EXPECT_EQ(announce_and_discover(announced, 2), Action::kStop);
 }
 
+TEST_F(ReplicaMembershipSelectorTest, LoneAcceptorDiscardsOnlyEntriesOfTheServingLog) {
+  const auto decide_after_timeout = [&](std::vector<LogId> replaced_ids) {
+    const MembershipReport takeover = make_takeover_report(false);
+    const LogLineage lineage{.id = make_log_id(3 << 3), .replaced_ids = std::move(replaced_ids)};
+    const View view = takeover.log.view;
+    const LocalMember own{takeover.membership,  lineage, log_, view, view, view,
+                          DiskState::kConfirmed};
+    std::vector reports(2, make_own_report());
+    reports[1].log.name = "b";
+    ReplicaMembershipSelector selector;
+    EXPECT_FALSE(selector.evaluate_discovery(now_, own, reports));
+    const auto decision = selector.evaluate_discovery(now_ + 11s, own, reports);
+    return decision ? std::optional(decision->action) : std::nullopt;
+  };
+  EXPECT_EQ(decide_after_timeout({kOriginalId}), Action::kDiscard);
+  EXPECT_EQ(decide_after_timeout({kOtherId, kOriginalId}), Action::kStop);
+}
+
+TEST_F(ReplicaMembershipSelectorTest, ServingLogStopsForAnUnfinishedTakeoverOfItsSuccessor) {
+  MembershipReport second = make_takeover_report(false);
+  second.membership.first_view = make_first_view(1, 3);
+  second.membership.epoch = 1;
+  second.log.lineage = {.id = make_log_id(3 << 3), .replaced_ids = {kOtherId, kOriginalId}};
+  second.log.view = make_first_view(2, 3);
+  EXPECT_EQ(evaluate_discovery({second}), std::nullopt);
+  EXPECT_EQ(evaluate_discovery({make_own_report(), second}), Action::kStop);
+}
+
 TEST_F(ReplicaMembershipSelectorTest, EmptyDiskWithTheMembershipOfACloneProvesNoTakeover) {
   const Membership membership = make_takeover_report(true).membership;
   EXPECT_EQ(evaluate_discovery({{membership, {.name = "e"}}}), std::nullopt);
