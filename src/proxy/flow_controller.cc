@@ -31,6 +31,11 @@ constexpr Duration kClientSampleDuration = 500ms;
 constexpr uint64_t kRetryShareDivisor = 8;
 // Fewer connections may be imports, whose pipelines grow only until backpressure pauses them.
 constexpr uint64_t kMinOpenLoopConnectionCount = 16;
+// A pool takes another connection for each arrival. A fixed set of clients soon all wait.
+constexpr size_t kMinPoolGrowth = 4;
+constexpr int kGrowingSampleCount = 3;
+// Fewer may be imports that have half-closed their connections.
+constexpr uint64_t kMinAbandonmentCount = 4;
 
 // A proxy with commands probes the replicas this often, so a longer pause is a stall of its thread.
 constexpr Duration kMaxUpdateInterval = 10ms;
@@ -120,13 +125,13 @@ void FlowController::update_state(MonotonicTime now, const Demand& demand, const
   window_bytes_ = std::max(window_bytes_, path_bytes);
   max_batch_bytes_ = std::max(max_batch_bytes_, path_bytes / kBatchesPerWindow);
   block_cause_.reset();
-  if (demand.has_ready_commands && !load.has_leader) {
+  if (demand.ready_count > 0 && !load.has_leader) {
     block_cause_ = BlockCause::kNoLeader;
-  } else if (demand.has_ready_commands && is_window_full(load)) {
+  } else if (demand.ready_count > 0 && is_window_full(load)) {
     block_cause_ = window_bytes_ == max_window_bytes_ ? BlockCause::kMaxInFlight : window_cause_;
     last_block_time_ = now;
   }
-  if (now >= queue_sample_.end_time) finish_queue_sample(now, demand.backlog_bytes);
+  if (now >= queue_sample_.end_time) finish_queue_sample(now, demand);
 }
 
 // A refusal costs the proxy almost as much as a commit. If its own lack of processor time reduced
@@ -147,7 +152,8 @@ Duration FlowController::get_latency_limit() const {
                        : 2 * target_delay_ + (kSaturationDelayFactor - 2) * min_target_delay_;
 }
 
-void FlowController::finish_queue_sample(MonotonicTime now, uint64_t backlog_bytes) {
+void FlowController::finish_queue_sample(MonotonicTime now, const Demand& demand) {
+  const uint64_t backlog_bytes = demand.backlog_bytes;
   end_overload_if_expired(now);
   // A stall says nothing about the capacity.
   if (!queue_sample_.has_commit) return;
@@ -155,7 +161,7 @@ void FlowController::finish_queue_sample(MonotonicTime now, uint64_t backlog_byt
       std::exchange(queue_sample_, {.end_time = now + std::max(kSampleDuration, 2 * target_delay_),
                                     .first_backlog_bytes = backlog_bytes,
                                     .first_position = known_position_});
-  evaluate_client_sample(now);
+  evaluate_client_sample(now, demand.ready_count);
   if (sample.excess_delay <= 0ns && reduction_.sample_count == 0) {
     standing_sample_count_ = 0;
     backlog_start_position_ = sample.first_position;
@@ -176,9 +182,16 @@ void FlowController::finish_queue_sample(MonotonicTime now, uint64_t backlog_byt
   }
 }
 
-void FlowController::evaluate_client_sample(MonotonicTime now) {
+void FlowController::evaluate_client_sample(MonotonicTime now, size_t ready_count) {
+  const size_t previous_count = std::exchange(last_ready_count_, ready_count);
+  const bool has_grown =
+      ready_count >= previous_count + std::max(kMinPoolGrowth, previous_count / kMinShrinkageDivisor);
+  growing_sample_count_ = has_grown ? growing_sample_count_ + 1 : 0;
+  const bool has_abandonments =
+      client_sample_.abandonment_count >= kMinAbandonmentCount &&
+      client_sample_.abandonment_count * kRetryShareDivisor > client_sample_.write_count;
   has_retries_ = client_sample_.retry_count * kRetryShareDivisor > client_sample_.write_count;
-  if (has_retries_ || client_sample_.open_loop_connection_count >= kMinOpenLoopConnectionCount) {
+  if (has_retries_ || has_abandonments || growing_sample_count_ >= kGrowingSampleCount || client_sample_.open_loop_connection_count >= kMinOpenLoopConnectionCount) {
     open_loop_end_time_ = now + kClientSampleDuration;
   }
   if (now - client_sample_.start_time >= kClientSampleDuration) client_sample_ = {now};
@@ -191,6 +204,10 @@ void FlowController::end_overload_if_expired(MonotonicTime now) {
     is_overloaded_ = false;
     probe_end_time_ = now + kProbeDuration;
   }
+}
+
+void FlowController::record_abandonment(Duration age) {
+  if (age > kStandingDelayFactor * target_delay_) ++client_sample_.abandonment_count;
 }
 
 void FlowController::record_open_loop_wait(MonotonicTime& counted_time) {

@@ -18,15 +18,15 @@ namespace cidrel {
 //   refused. Commits raise it, losses lower it, and a standing commit latency resets it. That takes
 //   five target delays at first, and 1.5 while the cluster remains *saturated*.
 // - The proxy is *overloaded* once its backlog is old and does not shrink although batches commit,
-//   and its clients ignore backpressure: they retry late writes, or many of them keep lengthening
-//   their pipelines. It then refuses the commands that have waited for the target delay. So the
+//   and its clients ignore backpressure: they retry or abandon late commands, ever more
+//   connections wait, or many keep lengthening their pipelines. It then refuses the commands that have waited for the target delay. So the
 //   backlog of a stall is served, and no queue stays long enough for retries to multiply the load.
 //   Refusals alone sustain that state for only 2 s.
 class FlowController {
  public:
   struct Demand {
     uint64_t backlog_bytes = 0;  // Of the commands that are queued or in flight.
-    bool has_ready_commands = false;
+    size_t ready_count = 0;      // Of the connections whose commands wait for their turn.
     Position known_position;  // It grows with the writes of all proxies.
   };
 
@@ -48,6 +48,8 @@ class FlowController {
   void record_loss(MonotonicTime now, MonotonicTime send_time, uint64_t payload_bytes,
                    int loss_count);
   void record_refusal(MonotonicTime now);
+  // A client has closed its connection while a command of `age` was unanswered.
+  void record_abandonment(Duration age);
   // The write has committed at `position`, in a batch that was built at `known_position`.
   void record_write(Position position, Position known_position) {
     ++client_sample_.write_count;
@@ -114,6 +116,7 @@ class FlowController {
     MonotonicTime start_time;
     uint64_t write_count = 0;
     uint64_t retry_count = 0;
+    uint64_t abandonment_count = 0;
     uint64_t open_loop_connection_count = 0;
   };
 
@@ -121,8 +124,8 @@ class FlowController {
   bool is_window_full(const SubmitLoad& load) const;
   Duration get_latency_limit() const;
   void finish_commit_sample(MonotonicTime now);
-  void finish_queue_sample(MonotonicTime now, uint64_t backlog_bytes);
-  void evaluate_client_sample(MonotonicTime now);
+  void finish_queue_sample(MonotonicTime now, const Demand& demand);
+  void evaluate_client_sample(MonotonicTime now, size_t ready_count);
   void end_overload_if_expired(MonotonicTime now);
 
   const uint64_t max_window_bytes_;
@@ -148,6 +151,8 @@ class FlowController {
   CommitSample commit_sample_;
   QueueSample queue_sample_;
   ClientSample client_sample_;
+  size_t last_ready_count_ = 0;   // At the end of the last queue sample.
+  int growing_sample_count_ = 0;  // Consecutive ones, each with more ready connections.
   // The duplicate of an earlier write, as in an import that is repeated, is no effect of a queue.
   Position backlog_start_position_;
   // Until then, the clients are taken to ignore backpressure.

@@ -76,6 +76,14 @@ class ProxyCore::Implementation {
     connections.enforce_buffer_limit();
   }
 
+  // Counts once for a connection, if it is called before `has_peer_closed` is set.
+  void record_close(const Connection& connection) {
+    if (connection.has_peer_closed || connection.requests.empty()) return;
+    const Request& request = connection.requests.front();
+    if (request.timeout_hook.is_linked())
+      flow.record_abandonment(current_time - request.arrival_time);
+  }
+
   void start_authentication_timeout(Connection& connection) {
     if (!authenticator.has_users()) return;
     connection.authentication_deadline = current_time + kAuthenticationTimeout;
@@ -176,6 +184,7 @@ class ProxyCore::Implementation {
 
  private:
   void detach_connection(Connection& connection) {
+    record_close(connection);
     batcher.detach_connection(connection);
     log_reader.detach_connection(connection);
     if (connection.password_check == PasswordCheck::kRunning) {
@@ -268,6 +277,8 @@ void ProxyCore::handle_input_end(ClockReading now, ConnectionId id) {
 }
 
 void ProxyCore::handle_peer_close(ClockReading now, ConnectionId id) {
+  implementation_->set_time(now.monotonic);
+  implementation_->record_close(get_connection(id));
   get_connection(id).has_peer_closed = true;
   implementation_->process_input(now.monotonic, get_connection(id), {});
 }

@@ -43,6 +43,19 @@ class AdmissionScenario : public ClientLoadScenario {
                  {.megabits_per_second = megabits_per_second, .queue_bytes = 380'000});
     }
   }
+  // As from a pool, each write of 1 KB has a connection of its own, which a timeout of 1 s closes.
+  Clients run_pooled_writes(int writes_per_second, Duration duration) {
+    Clients clients;
+    run_periodically(duration, Duration(1s) / writes_per_second, [&] {
+      Clients new_clients = connect_clients(1);
+      send_appends(new_clients, 1000);
+      clients.push_back(new_clients.front());
+      world_.get_scheduler().schedule_after(1s, [client = clients.back()] {
+        client.proxy->close_connection(*client.connection);
+      });
+    });
+    return clients;
+  }
   Duration measure_pipeline(Arguments arguments) {
     Clients clients = connect_clients(1);
     const MonotonicTime start_time = world_.get_time();
@@ -114,6 +127,24 @@ TEST_P(AdmissionScenario, RefusalsOfRequestReplyClientsEndWithTheOpenLoopLoad) {
   ASSERT_GT(collect_replies(burst_clients).overloaded_count, 0);
   for (Client& client : clients) client.attempts.clear();
   run_periodically(2s, 25ms, send_requests);
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
+TEST_P(AdmissionScenario, OverloadByAPoolIsRefusedBeforeItsClientsTimeOut) {
+  start_cluster();
+  limit_link(get_proxy_mask(0), kAllReplicas, {.megabits_per_second = 8, .queue_bytes = 100'000});
+  run_pooled_writes(1300, 3s);
+  Clients clients = run_pooled_writes(1300, 3s);
+  const ReplyCounts counts = collect_replies(clients);
+  EXPECT_GT(std::ssize(clients) - counts.error_count, 600);
+  EXPECT_EQ(counts.error_count, counts.overloaded_count);
+}
+
+TEST_P(AdmissionScenario, DelayAndJitterGetNoPoolRefused) {
+  start_cluster();
+  run_pooled_writes(500, 500ms);
+  get_network().set_conditions({.delay = 40ms, .jitter = 20ms});
+  Clients clients = run_pooled_writes(500, 5s);
   EXPECT_EQ(collect_replies(clients).error_count, 0);
 }
 

@@ -26,7 +26,7 @@ class FlowControllerTest : public testing::Test {
     flow_.record_write(position_ + (has_retries ? 1 : 2), position_ + 1);
     flow_.record_commit(now_, now_ - 1ms, 0, 0);
     flow_.record_queue_delay(delay);
-    flow_.update_state(now_, {backlog_bytes, true}, {.has_leader = true});
+    flow_.update_state(now_, {backlog_bytes, 1}, {.has_leader = true});
   }
 
   FlowController flow_{kMaxWindowBytes, ProxyOptions()};
@@ -139,6 +139,16 @@ TEST_F(FlowControllerTest, QueueOfClientsThatObeyBackpressureIsNoOverload) {
   EXPECT_TRUE(flow_.is_overloaded());
 }
 
+TEST_F(FlowControllerTest, QueueWhoseClientsGiveUpIsAnOverload) {
+  for (const Duration age : {1ms, 1000ms}) {
+    for (int count = 0; count < 10; ++count) {
+      flow_.record_abandonment(age);
+      add_queue_sample(1s, 500, /*has_retries=*/false);
+    }
+    EXPECT_EQ(flow_.is_overloaded(), age == 1s);
+  }
+}
+
 TEST_F(FlowControllerTest, DuplicatesOfWritesFromBeforeTheBacklogAreNoRetries) {
   flow_.update_state(now_, {.known_position = Position{1000}}, {});
   for (int count = 0; count < 20; ++count) {
@@ -146,7 +156,7 @@ TEST_F(FlowControllerTest, DuplicatesOfWritesFromBeforeTheBacklogAreNoRetries) {
     flow_.record_commit(now_, now_ - 1ms, 0, 0);
     flow_.record_queue_delay(count < 3 ? 0s : 1s);
     if (count >= 3) flow_.record_write(Position{900}, Position{1000});
-    flow_.update_state(now_, {500, true, Position{1000}}, {.has_leader = true});
+    flow_.update_state(now_, {500, 1, Position{1000}}, {.has_leader = true});
     EXPECT_FALSE(flow_.is_overloaded());
   }
 }
@@ -173,9 +183,9 @@ TEST_F(FlowControllerTest, FirstLossesWithoutAQueueKeepTheWindowOfLargeBatches) 
 }
 
 TEST_F(FlowControllerTest, BlockedTimeIsCountedByCause) {
-  flow_.update_state(now_, {1, true}, {.has_leader = false});
+  flow_.update_state(now_, {1, 1}, {.has_leader = false});
   flow_.record_loss(now_, now_, 1000, 2);
-  flow_.update_state(now_ + 2s, {1, true}, {.has_leader = true, .pending_bytes = kMaxWindowBytes});
+  flow_.update_state(now_ + 2s, {1, 1}, {.has_leader = true, .pending_bytes = kMaxWindowBytes});
   flow_.update_state(now_ + 3s, {}, {.has_leader = true});
   flow_.update_state(now_ + 9s, {}, {.has_leader = true});
   const auto metrics = collect_metric_table(flow_);
