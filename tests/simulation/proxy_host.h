@@ -49,6 +49,9 @@ class ProxyHost final : public Host {
   // `attempt` must stay valid until it is finished.
   void send_attempt(Connection& connection, Attempt& attempt);
 
+  // As at SIGTERM, but the process stays.
+  void start_draining() { core_->start_draining(read_clock()); }
+
   // Each applies from the next start.
   void override_replica_count(uint32_t count) { replica_count_override_ = count; }
   void override_state_machine(const StateMachine* machine) { state_machine_override_ = machine; }

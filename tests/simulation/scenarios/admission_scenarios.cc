@@ -214,6 +214,29 @@ TEST_P(AdmissionScenario, BulkClientsThatAdvanceSlowlyAreServed) {
   EXPECT_EQ(collect_replies(clients).error_count, 0);
 }
 
+// The first window takes all that the proxy reads, and the link needs over 5 s for it.
+TEST_P(AdmissionScenario, SlowImportDoesNotTimeOutInFlight) {
+  start_cluster();
+  limit_link(get_proxy_mask(0), kAllReplicas, {.megabits_per_second = 2, .queue_bytes = 30'000});
+  Clients clients = connect_clients(1);
+  send_appends(clients, 1000, 1500);
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+}
+
+TEST_P(AdmissionScenario, DrainAnswersASlowImportWithinTheRequestTimeout) {
+  start_cluster();
+  limit_link(get_proxy_mask(0), kAllReplicas, {.megabits_per_second = 2, .queue_bytes = 30'000});
+  Clients clients = connect_clients(1);
+  send_appends(clients, 1000, 1000);
+  world_.run_for(100ms);
+  ProxyHost& proxy = cluster_->get_proxy(0);
+  proxy.start_draining();
+  world_.run_for(options_.proxy.request_timeout);
+  EXPECT_TRUE(clients.front().connection->pending_attempts.empty());
+  proxy.crash();
+  proxy.start();
+}
+
 TEST_P(AdmissionScenario, PacketLossGetsNoPipelinedReadsRefused) {
   start_cluster();
   // The account's name makes each reply have about 140 bytes.
