@@ -111,8 +111,10 @@ have the same queue. They differ only in the retries, or in their number. So an 
 - Over an eighth of the writes repeat a write that has committed since the backlog began. Unlike the earlier limiter's
   evidence, that includes retries in full pipelines, and excludes an import that is run again.
 - Sixteen connections lengthen late pipelines, and backpressure has not paused them. That covers reads.
+- Ever more connections wait, or clients close theirs during late commands. The first version
+  [lacked these](bugs/pooled_overload_is_never_refused.md).
 
-Refusals hide both, so they stop after 2 s without either, and one late sample with them restores the overload.
+Refusals hide all of them, so they stop after 2 s without any, and one late sample with them restores the overload.
 
 Fifty simulated runs of 12 s combined ten faults with five loads: 3 and 30 multiplexed connections, with small and 1 KB
 writes, 200 request-reply connections, and four bulk clients. The changes accumulate:

@@ -164,8 +164,7 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
   }
   const SubmitLoad load = submitter.get_load();
   flow_.update_state(
-      now_, {connections_.get_request_bytes(), ready_count_ > 0, submitter.get_known_position()},
-      load);
+      now_, {connections_.get_request_bytes(), ready_count_, submitter.get_known_position()}, load);
   if (ready_count_ == 0 || flow_.get_next_submit_time(load, ready_count_) > now_) return false;
   index_overdue_batches();
   // One pass over the sockets can read many batches, and what remained would be refused.
@@ -448,7 +447,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
       // The client gets any other reply only after those to earlier commands.
       const bool is_first = connection != nullptr && &connection->requests.front() == &request;
       answer_request(request, encoded_replies_[request.batch_index], *batch);
-      if (is_first) restart_queued_timeouts(*connection);
+      if (is_first && !is_draining_) restart_timeouts(*connection);
     } else if (outcome == BatchOutcome::kMalformed) {
       connections_.fail_request(
           request, "ERR",
@@ -510,13 +509,13 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
 
 // The client of a paused connection cannot tell the proxy's queue from that of its socket, where no
 // timeout runs. So its pipeline is served however slowly it advances.
-void Batcher::restart_queued_timeouts(Connection& connection) {
-  if (connection.peak_request_count != Connection::kPausedCount ||
-      connection.queued_requests.empty() ||
-      now_ - connection.queued_requests.front().arrival_time < request_timeout_ / kRestartDivisor) {
+void Batcher::restart_timeouts(Connection& connection) {
+  if (connection.peak_request_count != Connection::kPausedCount || connection.requests.empty() ||
+      now_ - connection.requests.front().arrival_time < request_timeout_ / kRestartDivisor) {
     return;
   }
-  for (Request& request : connection.queued_requests) {
+  for (Request& request : connection.requests) {
+    if (!request.timeout_hook.is_linked()) continue;
     request.arrival_time = now_;
     request.timeout_hook.unlink();
     unanswered_requests_.push_back(request);

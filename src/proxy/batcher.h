@@ -49,6 +49,9 @@ class Batcher : private CommitListener {
   void repeat_tail_request(MonotonicTime now, Request& request);
   void detach_connection(Connection& connection);
 
+  // From now on no timeout restarts, so each command is answered within one request timeout.
+  void start_draining() { is_draining_ = true; }
+
   // Sets the time of the commits that the submitter reports next.
   void set_time(MonotonicTime now) { now_ = now; }
   // Expires requests, then submits what flow control allows. Returns whether that was any batch.
@@ -94,7 +97,7 @@ class Batcher : private CommitListener {
   void answer_request(Request& request, ByteView encoded_reply, const Batch& batch);
   // Learns from `reply_`.
   void record_reply(const Request& request, size_t reply_bytes, const Batch& batch);
-  void restart_queued_timeouts(Connection& connection);
+  void restart_timeouts(Connection& connection);
   void requeue_request(Request& request, Deferral deferral, const Batch& batch);
 
   bool submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission);
@@ -134,6 +137,7 @@ class Batcher : private CommitListener {
   FlowController& flow_;
   TailHandler tail_handler_;
   MonotonicTime now_;
+  bool is_draining_ = false;
   LogId log_id_;  // A change closes every connection.
 
   // Connections whose queued requests may be submitted, in the order of their turns.

@@ -173,7 +173,8 @@ void FlowController::finish_queue_sample(MonotonicTime now, const Demand& demand
         standing_sample_count_ == kOverloadSampleCount || now < probe_end_time_;
     // Until a reduction has lowered the latency, the reduced window may be the backlog's only
     // cause.
-    const bool is_unconfirmed = reduction_.sample_count > 0 && !reduction_.has_halved_latency;
+    const bool is_unconfirmed =
+        now >= probe_end_time_ && reduction_.sample_count > 0 && !reduction_.has_halved_latency;
     if (!is_standing || is_unconfirmed || now >= open_loop_end_time_) return;
     CIDREL_PROBE("proxy.admission_limited");
     standing_sample_count_ = 0;
@@ -185,13 +186,15 @@ void FlowController::finish_queue_sample(MonotonicTime now, const Demand& demand
 void FlowController::evaluate_client_sample(MonotonicTime now, size_t ready_count) {
   const size_t previous_count = std::exchange(last_ready_count_, ready_count);
   const bool has_grown =
-      ready_count >= previous_count + std::max(kMinPoolGrowth, previous_count / kMinShrinkageDivisor);
+      ready_count >=
+      previous_count + std::max(kMinPoolGrowth, previous_count / kMinShrinkageDivisor);
   growing_sample_count_ = has_grown ? growing_sample_count_ + 1 : 0;
   const bool has_abandonments =
       client_sample_.abandonment_count >= kMinAbandonmentCount &&
       client_sample_.abandonment_count * kRetryShareDivisor > client_sample_.write_count;
   has_retries_ = client_sample_.retry_count * kRetryShareDivisor > client_sample_.write_count;
-  if (has_retries_ || has_abandonments || growing_sample_count_ >= kGrowingSampleCount || client_sample_.open_loop_connection_count >= kMinOpenLoopConnectionCount) {
+  if (has_retries_ || has_abandonments || growing_sample_count_ >= kGrowingSampleCount ||
+      client_sample_.open_loop_connection_count >= kMinOpenLoopConnectionCount) {
     open_loop_end_time_ = now + kClientSampleDuration;
   }
   if (now - client_sample_.start_time >= kClientSampleDuration) client_sample_ = {now};

@@ -19,15 +19,15 @@ namespace cidrel {
 //   five target delays at first, and 1.5 while the cluster remains *saturated*.
 // - The proxy is *overloaded* once its backlog is old and does not shrink although batches commit,
 //   and its clients ignore backpressure: they retry or abandon late commands, ever more
-//   connections wait, or many keep lengthening their pipelines. It then refuses the commands that have waited for the target delay. So the
-//   backlog of a stall is served, and no queue stays long enough for retries to multiply the load.
-//   Refusals alone sustain that state for only 2 s.
+//   connections wait, or many keep lengthening their pipelines. It then refuses the commands that
+//   have waited for the target delay. So the backlog of a stall is served, and no queue stays long
+//   enough for retries to multiply the load. Refusals alone sustain that state for only 2 s.
 class FlowController {
  public:
   struct Demand {
     uint64_t backlog_bytes = 0;  // Of the commands that are queued or in flight.
     size_t ready_count = 0;      // Of the connections whose commands wait for their turn.
-    Position known_position;  // It grows with the writes of all proxies.
+    Position known_position;     // It grows with the writes of all proxies.
   };
 
   // No window shortens a commit below `fixed_hold`.

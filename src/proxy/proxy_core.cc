@@ -347,6 +347,7 @@ MonotonicTime ProxyCore::get_spacing_end_time() const {
 
 void ProxyCore::start_draining(ClockReading now) {
   implementation_->is_draining = true;
+  implementation_->batcher.start_draining();
   implementation_->connections.visit_connections([&](Connection& connection) {
     implementation_->connections.stop_accepting(connection);
     implementation_->log_reader.limit_blocking(connection, now.monotonic);

@@ -50,9 +50,8 @@ class AdmissionScenario : public ClientLoadScenario {
       Clients new_clients = connect_clients(1);
       send_appends(new_clients, 1000);
       clients.push_back(new_clients.front());
-      world_.get_scheduler().schedule_after(1s, [client = clients.back()] {
-        client.proxy->close_connection(*client.connection);
-      });
+      world_.get_scheduler().schedule_after(
+          1s, [client = clients.back()] { client.proxy->close_connection(*client.connection); });
     });
     return clients;
   }
