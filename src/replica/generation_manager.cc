@@ -175,7 +175,8 @@ ReplicaStatus GenerationManager::get_status() const {
     if (parameters_.member.unknown_replicas.empty()) {
       status.reason = fmt::format(
           "this disk has rebooted, and its only voter is {}, but the learners {} may have become "
-          "voters since; start one. If the disk was not rolled back, `cidrel confirm-disk` resumes "
+          "voters since; start one that has copied the log. If the disk was not rolled back, "
+          "`cidrel confirm-disk` resumes "
           "without them",
           parameters_.member.name, fmt::join(list_member_names(membership_.learners), ", "));
     }
