@@ -6,5 +6,8 @@
 - **Cause:** `read_from_peers` asked the other members only for entries that the peers had lost, not for trimmed ones.
 - **Fix:** A replica that keeps more than its peers asks them for unarchived trimmed entries too. While one does not answer,
   the range stays a gap, which delays no readiness, and `status` names the member.
-- **Cost:** Until then, that replica answers `TIMEOUT` instead of `TRIMMED` for the range.
+- **Later finds:** A state transfer, or a learner whose history was empty for the moment, ended the wait; neither does now.
+  The waiting replica also reported `first_position` 1, and its backups failed. It now answers for a gap at its start as
+  its peers do, with their limit, so that a replica which reads that answer waits too.
+- **Cost:** Entries that were `TRIMMED` can become readable. A gap after its first segment gives `TIMEOUT` meanwhile.
 - **Test:** `UnlimitedLearnerTest`.

@@ -339,7 +339,8 @@ class OpenHistory final : public History {
                                catalog_.get_hasher());
     if (!page) return page;
     page->last_position = last_position;
-    page->retention_bytes = options_.retention_bytes;
+    if (!page->is_trimmed || page->retention_bytes == 0)
+      page->retention_bytes = options_.retention_bytes;
     page->branches = get_branches({request.from, request.from + page->entry_count - 1});
     return page;
   }
@@ -395,7 +396,8 @@ class OpenHistory final : public History {
   Position get_orphaned_position() const override { return orphans_.get_orphaned_position(); }
   // A proxy takes earlier positions for unreadable, and the archive may have any of them.
   Position get_oldest_position() const override {
-    return archive_ ? Position{1} : catalog_.get_first_position();
+    return archive_ ? Position{1}
+                    : std::max(catalog_.get_first_position(), repair_.get_deferred_trim_end());
   }
   std::optional<PositionRange> find_archived_range() const override {
     if (!archive_) return std::nullopt;
@@ -584,6 +586,13 @@ class OpenHistory final : public History {
       if (archived->is_loading) archived->oldest_position = summary.first_position;
       if (archived->is_trimmed && !is_trimmed) return make_missing_error(request, page.get_error());
       return archived;
+    }
+    // With the peers' limit in the page, its readers wait for the other members too.
+    if (const Position end = repair_.get_deferred_trim_end(); request.from < end) {
+      return HistoryPage{.is_trimmed = true,
+                         .oldest_position = end,
+                         .dropped_position = end - 1,
+                         .retention_bytes = repair_.get_deferred_trim_limit()};
     }
     if (!is_trimmed) return make_missing_error(request, page.get_error());
     return HistoryPage{.is_trimmed = true,

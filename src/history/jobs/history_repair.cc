@@ -73,6 +73,7 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   if (!result || *result) return result;
   Position from = std::max(catalog_.get_summary().first_position, backfill_end + 1);
   uint64_t lost_count = 0;
+  Position deferred_trim_end;
   std::vector<Gap> gaps;
   std::vector<PositionRange> absent_ranges;
   // A range that no source has must not hold up the ranges after it.
@@ -88,6 +89,7 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
       if (has_adopted && !*has_adopted) absent_ranges.push_back(missing->range);
     }
     if (repaired) {
+      if (missing->range.first < deferred_trim_end_.load()) deferred_trim_end_ = Position();
       const std::scoped_lock lock(gaps_mutex_);
       std::erase_if(gaps_,
                     [&](const Gap& gap) { return gap.range.contains(missing->range.first); });
@@ -101,10 +103,15 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
                                                            : Gap{unavailable};
     // A damaged segment is only replaced as a whole.
     if (missing->is_damaged && gap.range.get_count() > 0) gap.range = missing->range;
+    if (repaired.get_error().error_number == ENODATA && !missing->is_damaged &&
+        gap.range.contains(catalog_.get_first_position())) {
+      deferred_trim_end = find_deferred_trim_end(gap.range);
+    }
     from = gap.range.get_count() > 0 ? gap.range.last + 1 : end;
     lost_count += gap.range.get_count();
     gaps.push_back(gap);
   }
+  deferred_trim_end_ = deferred_trim_end;
   lost_count_ = lost_count;
   const std::scoped_lock lock(gaps_mutex_);
   gaps_ = std::move(gaps);
@@ -112,7 +119,18 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   return result;
 }
 
+Position HistoryRepair::find_deferred_trim_end(PositionRange range) {
+  if (checker_ != nullptr || peers_.list_other_members().empty()) return {};
+  const Result<HistoryPage> report =
+      read_from_peers({.from = range.first, .max_count = 1, .is_archive_allowed = false},
+                      /*unresponsive_mask=*/0, /*gap_peers=*/nullptr, /*awaits_members=*/false);
+  if (!report || !report->is_trimmed) return {};
+  deferred_trim_limit_ = report->retention_bytes;
+  return std::min({report->oldest_position, report->dropped_position + 1, range.last + 1});
+}
+
 void HistoryRepair::clear_gaps() {
+  deferred_trim_end_ = Position();
   lost_count_ = 0;
   const std::scoped_lock lock(gaps_mutex_);
   gaps_.clear();
@@ -485,11 +503,15 @@ bool HistoryRepair::has_proven_entries(ReplicaIndex member, const HistoryReadReq
 }
 
 Result<HistoryPage> HistoryRepair::read_trimmed_from_other_members(HistoryReadRequest request,
-                                                                   HistoryPage report) {
+                                                                   HistoryPage report,
+                                                                   bool awaits_members) {
   request.needs_hashes = true;
   bool has_all_answers = true;
   for (const ReplicaIndex member : peers_.list_other_members()) {
-    if ((silent_mask_ >> member & 1) != 0) continue;
+    if ((silent_mask_ >> member & 1) != 0) {
+      has_all_answers = false;
+      continue;
+    }
     Result<HistoryPage> page = read_history_from_replica(client_, member, request);
     if (has_proven_entries(member, request, page)) return page;
     if (page && page->is_trimmed) {
@@ -498,12 +520,13 @@ Result<HistoryPage> HistoryRepair::read_trimmed_from_other_members(HistoryReadRe
       report.oldest_position = find_gap_end({request.from, report.oldest_position - 1}, {member});
       // It may have yet to adopt the entry from an orphan.
       has_all_answers &= fetch_absent_range(member, {request.from, request.from}).get_count() > 0;
-    } else if (!page || page->entry_count > 0) {
+    } else {
       has_all_answers = false;
     }
   }
   // Peers without a limit have trimmed only what a restore or an earlier limit has left out.
-  if (has_all_answers || report.retention_bytes == 0 || checker_ != nullptr) return report;
+  if (has_all_answers || !awaits_members || report.retention_bytes == 0 || checker_ != nullptr)
+    return report;
   return make_lost_error(request.from);
 }
 
@@ -526,7 +549,8 @@ std::optional<HistoryPage> HistoryRepair::read_from_other_members(HistoryReadReq
 
 Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request,
                                                    uint64_t unresponsive_mask,
-                                                   std::vector<ReplicaIndex>* gap_peers) {
+                                                   std::vector<ReplicaIndex>* gap_peers,
+                                                   bool awaits_members) {
   Result<HistoryPage> failure = make_error("no peer has position {}", request.from);
   std::vector<Position> oldest_positions;
   Position dropped_position;
@@ -577,7 +601,7 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
                        .retention_bytes = retention_bytes};
     const bool is_archived = checker_ != nullptr && request.from > dropped_position;
     if (is_archived || is_within_limit(options_, retention_bytes)) return report;
-    return read_trimmed_from_other_members(request, std::move(report));
+    return read_trimmed_from_other_members(request, std::move(report), awaits_members);
   }
   const bool is_lost_on_peers = peers.empty() || (damaged_count > 0 && has_all_answers);
   if (auto page = is_lacking ? read_from_other_members(request) : std::nullopt;

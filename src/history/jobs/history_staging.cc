@@ -87,7 +87,8 @@ Status HistoryStaging::drop_trimmed_segments() {
     const PositionRange oldest = staged_.find_at_or_after(Position{1})->range;
     if (oldest.last >= get_oldest_peer_position()) {
       const auto page = repair_.read_from_peers(
-          {.from = oldest.last, .max_count = 1, .is_archive_allowed = false});
+          {.from = oldest.last, .max_count = 1, .is_archive_allowed = false},
+          /*unresponsive_mask=*/0, /*gap_peers=*/nullptr, /*awaits_members=*/false);
       if (!page || !page->is_trimmed) break;
       record_trimmed_page(*page);
     }
@@ -140,7 +141,8 @@ Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
         [&](HistoryReadRequest request) {
           request.is_archive_allowed = false;
           request.needs_hashes = true;
-          auto reply = repair_.read_from_peers(request, repair_.get_timed_out_mask(), &gap_peers);
+          auto reply = repair_.read_from_peers(request, repair_.get_timed_out_mask(), &gap_peers,
+                                               /*awaits_members=*/false);
           if (reply && reply->is_trimmed) record_trimmed_page(*reply);
           return reply;
         },

@@ -568,6 +568,36 @@ TEST_F(UnlimitedLearnerTest, UnreachableLearnerDelaysTheTrimButNotTheReadiness) 
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
 }
 
+TEST_F(UnlimitedLearnerTest, WaitingReplicaReportsTheTrimOfItsVoter) {
+  run_for(200ms);
+  ASSERT_TRUE(open_without_history(0, 2000));
+  run_for(200ms);
+  const Position first_position{get_first_local_position(1)};
+  EXPECT_EQ(replicas[0].history->get_oldest_position(), first_position);
+  ASSERT_NO_FATAL_FAILURE(expect_trimmed_before(0, {1}, first_position));
+  // With its own limit of 0, its peers would not wait for the learner.
+  EXPECT_EQ(get_source(0)({Position{1}, 1})->retention_bytes, kLimitBytes);
+  ASSERT_TRUE(open_replica(2) && commit_through(2, 2000) && wait_for_repair(0));
+  EXPECT_EQ(replicas[0].history->get_oldest_position(), Position{1});
+}
+
+TEST_F(UnlimitedLearnerTest, StateTransferDoesNotEndTheWaitForALearner) {
+  ASSERT_TRUE(open_without_history(0, 2000));
+  replicas[0].history->set_live_peers({1});
+  run_for(200ms);
+  replicas[0].history->cancel_staging();
+  ASSERT_TRUE(open_replica(2) && commit_through(2, 2000) && wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
+}
+
+// Its entries may be in orphans or in its write-ahead log.
+TEST_F(UnlimitedLearnerTest, LearnerWithAnEmptyHistoryDoesNotEndTheWait) {
+  ASSERT_TRUE(open_replica(2) && open_without_history(0, 2000));
+  run_for(200ms);
+  ASSERT_TRUE(commit_through(2, 2000) && wait_for_repair(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
+}
+
 // Only replica 0 has the history, which begins at position 1001.
 class SingleHolderTest : public LastCopyTest {
  protected:
