@@ -67,6 +67,22 @@ func readCounterTotal(client *Client, counter string) (uint64, error) {
 	return redis.Uint64(reply[3], nil)
 }
 
+// Returns the limits of the entry's first two operations, or 0 for one that is no INCREMENT.
+func readLoggedLimits(client *Client, position int64) ([]string, error) {
+	entries, err := redis.Values(client.RunCommand([]string{"LOG.READ", fmt.Sprint(position), "1"}))
+	if err != nil {
+		return nil, err
+	}
+	words, err := redis.Strings(entries[0].([]any)[1], nil)
+	limits := []string{"0", "0"}
+	for operation, index := range []int{2, 7} {
+		if len(words) > index+4 && words[index] == "INCREMENT" {
+			limits[operation] = words[index+4]
+		}
+	}
+	return limits, err
+}
+
 // The limits are the counters of the capture, which are 0 unless it was approved.
 func buildRefund(client *Client, fields []string) ([]string, error) {
 	id, captureID := fields[1], fields[2]
@@ -84,23 +100,23 @@ func buildRefund(client *Client, fields []string) ([]string, error) {
 		return nil, err
 	}
 	lacksCounter := paidAmount == 0 || (paidFee == 0 && hasFee(fee))
-	// A refund that preceded its capture or the close of that had other limits, so it would now get
-	// IDCONFLICT.
-	lookup := []string{"REQUEST.GET", id}
-	earlierReply, err := redis.Values(client.RunCommand(lookup))
-	if err != nil && err != redis.ErrNil {
-		return nil, err
-	}
-	if err == nil && (string(earlierReply[1].([]byte)) == "limit_exceeded" || lacksCounter) {
-		return lookup, nil
-	}
 	if paidAmount < limit {
 		limit = paidAmount
 	}
+	limits := []string{fmt.Sprint(limit), fmt.Sprint(paidFee)}
+	// A refund that preceded its capture or the close of that had other limits. With those, a
+	// redelivery gets its reply, and any other event with this ID still gets IDCONFLICT.
+	earlierReply, err := redis.Values(client.RunCommand([]string{"REQUEST.GET", id}))
+	if err == nil && (string(earlierReply[1].([]byte)) == "limit_exceeded" || lacksCounter) {
+		limits, err = readLoggedLimits(client, earlierReply[0].(int64))
+	}
+	if err != nil && err != redis.ErrNil {
+		return nil, err
+	}
 	words := []string{"LEDGER.TRANSACTION", id,
-		"INCREMENT", "refunds:" + captureID, "0", amount, fmt.Sprint(limit)}
+		"INCREMENT", "refunds:" + captureID, "0", amount, limits[0]}
 	words = appendFeeOperations(words, fee,
-		"INCREMENT", "rebates:"+captureID, "0", fee, fmt.Sprint(paidFee),
+		"INCREMENT", "rebates:"+captureID, "0", fee, limits[1],
 		"TRANSFER", "fees", merchant, fee)
 	return append(words, "TRANSFER", merchant, customer, amount), nil
 }

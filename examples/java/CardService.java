@@ -91,6 +91,19 @@ final class CardService {
     return (Long) runCommand(List.of("LEDGER.GETCOUNTER", counter)).get(3);
   }
 
+  /** Returns the limits of the entry's first two operations, or 0 for one that is no INCREMENT. */
+  private static List<String> readLoggedLimits(String position) throws InterruptedException {
+    List<?> entry = (List<?>) runCommand(List.of("LOG.READ", position, "1")).get(0);
+    List<?> words = (List<?>) entry.get(1);
+    List<String> limits = new ArrayList<>();
+    for (int index : List.of(2, 7)) {
+      boolean isIncrement =
+          words.size() > index + 4 && formatValue(words.get(index)).equals("INCREMENT");
+      limits.add(isIncrement ? formatValue(words.get(index + 4)) : "0");
+    }
+    return limits;
+  }
+
   /** The limits are the counters of the capture, which are 0 unless it was approved. */
   private static List<String> buildRefund(String id, String captureId, String capturedAmount,
       String customer, String merchant, String amount, String fee) throws InterruptedException {
@@ -99,18 +112,18 @@ final class CardService {
     long limit = Math.min(statedAmount, paidAmount);
     long paidFee = readCounterTotal("fee:" + captureId);
     boolean lacksCounter = paidAmount == 0 || (paidFee == 0 && hasFee(fee));
-    // A refund that preceded its capture or the close of that had other limits, so it would now get
-    // IDCONFLICT.
-    List<String> lookup = List.of("REQUEST.GET", id);
-    List<?> earlierReply = runCommand(lookup);
+    List<String> limits = List.of(Long.toString(limit), Long.toString(paidFee));
+    // A refund that preceded its capture or the close of that had other limits. With those, a
+    // redelivery gets its reply, and any other event with this ID still gets IDCONFLICT.
+    List<?> earlierReply = runCommand(List.of("REQUEST.GET", id));
     if (earlierReply != null
         && (formatValue(earlierReply.get(1)).equals("limit_exceeded") || lacksCounter)) {
-      return lookup;
+      limits = readLoggedLimits(formatValue(earlierReply.get(0)));
     }
     List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id,
-        "INCREMENT", "refunds:" + captureId, "0", amount, Long.toString(limit)));
+        "INCREMENT", "refunds:" + captureId, "0", amount, limits.get(0)));
     words.addAll(buildFeeOperations(fee,
-        "INCREMENT", "rebates:" + captureId, "0", fee, Long.toString(paidFee),
+        "INCREMENT", "rebates:" + captureId, "0", fee, limits.get(1),
         "TRANSFER", "fees", merchant, fee));
     words.addAll(List.of("TRANSFER", merchant, customer, amount));
     return words;

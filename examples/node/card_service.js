@@ -47,21 +47,26 @@ function buildAuthorization(id, customer, amount, time) {
     'HOLD', customer, amount, 'EXPIRESAT', seconds + HOLD_SECONDS];
 }
 
+// Returns the limits of the entry's first two operations, or 0 for one that is no INCREMENT.
+async function readLoggedLimits(position) {
+  const words = (await runCommand('LOG.READ', position, 1))[0][1];
+  return [2, 7].map((index) => (words[index] === 'INCREMENT' ? words[index + 4] ?? 0 : 0));
+}
+
 // The limits are the counters of the capture, which are 0 unless it was approved.
 async function buildRefund(id, captureId, capturedAmount, customer, merchant, amount, fee) {
   const statedAmount = parseInteger('CAPTURED_AMOUNT', capturedAmount, MAX_AMOUNT);
   const paidAmount = BigInt((await runCommand('LEDGER.GETCOUNTER', `capture:${captureId}`))[3]);
   const paidFee = (await runCommand('LEDGER.GETCOUNTER', `fee:${captureId}`))[3];
   const lacksCounter = paidAmount === 0n || (BigInt(paidFee) === 0n && hasFee(fee));
-  // A refund that preceded its capture or the close of that had other limits, so it would now get
-  // IDCONFLICT.
+  // A refund that preceded its capture or the close of that had other limits. With those, a
+  // redelivery gets its reply, and any other event with this ID still gets IDCONFLICT.
   const earlierReply = await runCommand('REQUEST.GET', id);
-  if (earlierReply && (earlierReply[1] === 'limit_exceeded' || lacksCounter)) {
-    return ['REQUEST.GET', id];
-  }
-  const limit = statedAmount < paidAmount ? statedAmount : paidAmount;
+  const [limit, feeLimit] = earlierReply && (earlierReply[1] === 'limit_exceeded' || lacksCounter)
+    ? await readLoggedLimits(earlierReply[0])
+    : [statedAmount < paidAmount ? statedAmount : paidAmount, paidFee];
   return ['LEDGER.TRANSACTION', id, 'INCREMENT', `refunds:${captureId}`, 0, amount, limit,
-    ...buildFeeOperations(fee, ['INCREMENT', `rebates:${captureId}`, 0, fee, paidFee,
+    ...buildFeeOperations(fee, ['INCREMENT', `rebates:${captureId}`, 0, fee, feeLimit,
       'TRANSFER', 'fees', merchant, fee]),
     'TRANSFER', merchant, customer, amount];
 }

@@ -34,6 +34,13 @@ def build_fee_operations(fee: bytes, operations: Words) -> Words:
     return operations if has_fee(fee) else []
 
 
+def read_logged_limits(client: CidrelClient, position: int) -> Words:
+    """Returns the limits of the entry's first two operations, or 0 for one that is no INCREMENT."""
+    words = client.run_command("LOG.READ", position, 1)[0][1]
+    return [words[index + 4] if len(words) > index + 4 and words[index] == b"INCREMENT" else 0
+            for index in (2, 7)]
+
+
 def build_refund(client: CidrelClient, event_id: bytes, capture_id: bytes, captured_amount: bytes,
                  customer: bytes, merchant: bytes, amount: bytes, fee: bytes) -> Words:
     """The limits are the counters of the capture, which are 0 unless it was approved."""
@@ -41,13 +48,14 @@ def build_refund(client: CidrelClient, event_id: bytes, capture_id: bytes, captu
     paid_amount, paid_fee = (client.run_command("LEDGER.GETCOUNTER", prefix + capture_id)[3]
                              for prefix in (b"capture:", b"fee:"))
     lacks_counter = paid_amount == 0 or (paid_fee == 0 and has_fee(fee))
-    # A refund that preceded its capture or the close of that had other limits, so it would now get
-    # IDCONFLICT.
+    limit = min(stated_amount, paid_amount)
+    # A refund that preceded its capture or the close of that had other limits. With those, a
+    # redelivery gets its reply, and any other event with this ID still gets IDCONFLICT.
     earlier_reply = client.run_command("REQUEST.GET", event_id)
     if earlier_reply and (earlier_reply[1] == b"limit_exceeded" or lacks_counter):
-        return ["REQUEST.GET", event_id]
+        limit, paid_fee = read_logged_limits(client, earlier_reply[0])
     return ["LEDGER.TRANSACTION", event_id,
-            "INCREMENT", b"refunds:" + capture_id, 0, amount, min(stated_amount, paid_amount),
+            "INCREMENT", b"refunds:" + capture_id, 0, amount, limit,
             *build_fee_operations(fee, ["INCREMENT", b"rebates:" + capture_id, 0, fee, paid_fee,
                                         "TRANSFER", "fees", merchant, fee]),
             "TRANSFER", merchant, customer, amount]

@@ -243,6 +243,17 @@ def test_close_events_free_every_counter(service_commands, start_cluster):
         assert client.execute_command("LEDGER.GETCOUNTER", counter)[2:] == [0, 0]
 
 
+def test_refund_with_the_id_of_another_event_is_refused(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "deposit", "alice", 100)
+    deliver_exchanges(cluster, service_commands[0], [
+        ("authorize hold alice 100 0", "ok 0"),
+        ("refund early absent 50 alice shop 10 1", "limit_exceeded 1")])
+    for event_id in b"deposit", b"hold", b"early":
+        event = b"refund %s absent 50 alice shop 20 1\n" % event_id
+        assert deliver_events(cluster, service_commands[0], event) == (1, [])
+
+
 def test_capture_whose_refunds_cannot_be_counted_has_no_effect(service_commands, start_cluster):
     cluster = start_cluster("--replicas", 1)
     event = b"capture %s hold shop 1 0\n" % (b"c" * 121)
