@@ -537,6 +537,19 @@ TEST_F(LearnerCopyTest, LaterHashProvesALearnerThatLacksTheEndOfTheGap) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {900}}));
 }
 
+TEST_F(LearnerCopyTest, KnownIssueIdleVoterRefusesALearnerThatLacksTheLastEntries) {
+  ASSERT_TRUE(open_replica(1) && commit_through(1, 900));
+  stop_replica(1);
+  replicas[1].checkpoint_position = {1000};
+  replicas[1].request_hash = compute_request_hash(1000);
+  ASSERT_TRUE(open_replica(1) && open_without_history(0, 1000));
+  run_for(200ms);
+  const History& history = *replicas[0].history;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.get_missing_count(), 100), "1000");
+  ASSERT_TRUE(commit_through(0, 1001) && commit_through(1, 1001));
+  EXPECT_TRUE(wait_until([&] { return history.get_missing_count() == 100; }));
+}
+
 // The voter, replica 1, has a retention limit. Its learners have none, and replica 0 is replaced.
 class UnlimitedLearnerTest : public LastCopyTest {
  protected:

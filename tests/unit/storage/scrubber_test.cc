@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/metric_table.h"
 #include "unit/storage/exchange_cluster.h"
@@ -93,6 +94,15 @@ TEST_F(ScrubberTest, ReplacesCheckpointOfLeaderUnderLoad) {
   prepare_checkpoint(false);
   damage_file(manifest_.state_files.front().name);
   expect_replacement_under_load(false);
+}
+
+TEST_F(ScrubberTest, KnownIssueLeaderPausesExecutionToReplaceItsCheckpoint) {
+  prepare_checkpoint(false);
+  const uint64_t pause_count = get_hit_count("scrubber.execution_paused");
+  damage_file(manifest_.state_files.front().name);
+  expect_replacement_under_load(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_hit_count("scrubber.execution_paused"), pause_count),
+                          "pause_count");
 }
 
 TEST_F(ScrubberTest, ReplacesCheckpointOfFollowerThatWaitsForDamagedRuns) {
