@@ -175,6 +175,22 @@ TEST_P(AdmissionScenario, DatagramLossGetsNoMultiplexedConnectionsRefused) {
   EXPECT_EQ(count_errors_after_change(add_loss, 1000, 50ms), 0);
 }
 
+TEST_P(AdmissionScenario, DatagramLossGetsNoLightLoadWithLargeWritesRefused) {
+  start_cluster();
+  get_network().set_conditions({.delay = 10ms});
+  limit_link(kAllHosts, kAllReplicas, {.loss_probability = 0.05});
+  limit_link(kAllReplicas, kAllProxies, {.loss_probability = 0.05});
+  std::vector<Clients> clients(20);
+  for (Clients& client : clients) client = connect_clients(1);
+  for (size_t index = 0; index < 1000; ++index) {
+    send_appends(clients[index % clients.size()], index % 7 == 0 ? 64 << 10 : kSmallPayloadBytes);
+    world_.run_for(10ms);
+  }
+  int error_count = 0;
+  for (Clients& client : clients) error_count += collect_replies(client).error_count;
+  EXPECT_EQ(error_count, 0);
+}
+
 TEST_P(AdmissionScenario, SlowFlushesGetNoMultiplexedConnectionsRefused) {
   options_.replica.durability = Durability::kDisk;
   const auto slow_down_flushes = [&] {
