@@ -114,6 +114,7 @@ Submitter::PendingMap::iterator Submitter::erase_batch(PendingMap::iterator batc
 
 void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
   batch.stamp_time = now_.monotonic;
+  batch.first_pending_sequence = pending_.begin()->first;
   batch.deadline.reset();
   batch.responder.reset();
   batch.zone_relay.reset();
@@ -170,7 +171,7 @@ void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask d
   if (!batch.zone_relay)
     destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
   if (relay_) destinations |= get_mask(*relay_);
-  const ProxyHeader header{incarnation_, batch.stamp_time, relay_, pending_.begin()->first};
+  const ProxyHeader header{incarnation_, batch.stamp_time, relay_, batch.first_pending_sequence};
   outbox_.multicast(destinations, Submit{header, sequence, batch.deadline, batch.skipped_replicas,
                                          batch.responder, batch.follows_slow_commit, batch.payload,
                                          batch.zone_relay.has_value()});

@@ -124,6 +124,7 @@ class Submitter {
     size_t window_bytes = 0;  // Its part of SubmitLoad::pending_bytes.
     // Every copy within a view is the same message, so that its fragments add up at the receiver.
     MonotonicTime stamp_time;
+    uint64_t first_pending_sequence = 0;
     std::optional<ClusterTime> deadline;
     uint8_t skipped_replicas = 0;
     std::optional<uint8_t> responder;
