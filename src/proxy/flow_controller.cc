@@ -334,15 +334,20 @@ void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time, uin
                                  int loss_count) {
   last_loss_time_ = now;
   if (loss_count >= kStuckBatchLossCount) stuck_batch_end_time_ = now + kStuckBatchExpiry;
-  if (send_time >= reduction_time_) {
-    // A loss would have no effect on a window that is mostly unused.
-    window_bytes_ = std::min(window_bytes_, std::max(pending_bytes_, kMaxBatchBytes));
-    min_window_bytes_ = std::max(window_bytes_ / 2, kDatagramPayloadBytes);
-    reduction_time_ = now;
-  }
   // Random loss hits most large batches once, and their resends then add the missing fragments. So
   // only a repeated loss shows that much of a batch was dropped.
   const int max_random_loss_count = !has_path_queue_ && payload_bytes > kLargeBatchBytes ? 2 : 1;
+  if (send_time >= reduction_time_) {
+    // A congestion would have no effect on a window that is mostly unused. Commands that are too
+    // large for smaller batches need room for a few of them.
+    if (has_path_queue_ || loss_count > max_random_loss_count) {
+      const uint64_t room_bytes =
+          std::clamp(kBatchesPerWindow * payload_bytes, kMaxBatchBytes, 2 * kMaxBatchBytes);
+      window_bytes_ = std::min(window_bytes_, std::max(pending_bytes_, room_bytes));
+    }
+    min_window_bytes_ = std::max(window_bytes_ / 2, kDatagramPayloadBytes);
+    reduction_time_ = now;
+  }
   const uint64_t lost_bytes = loss_count > max_random_loss_count ? payload_bytes
                               : has_path_queue_
                                   ? std::min(payload_bytes, 2 * kDatagramPayloadBytes)
