@@ -336,7 +336,7 @@ void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time, uin
   if (loss_count >= kStuckBatchLossCount) stuck_batch_end_time_ = now + kStuckBatchExpiry;
   // Random loss hits most large batches once, and their resends then add the missing fragments. So
   // only a repeated loss shows that much of a batch was dropped.
-  const int max_random_loss_count = !has_path_queue_ && payload_bytes > kLargeBatchBytes ? 2 : 1;
+  const int max_random_loss_count = payload_bytes > kLargeBatchBytes ? 2 : 1;
   if (send_time >= reduction_time_) {
     // A congestion would have no effect on a window that is mostly unused. Commands that are too
     // large for smaller batches need room for a few of them.
