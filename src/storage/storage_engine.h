@@ -78,6 +78,7 @@ class StorageEngine final : public Application, private CommitObserver {
   uint64_t get_transferred_bytes() const override { return exchange_.get_transferred_bytes(); }
   std::optional<CheckpointPoint> get_transferred_checkpoint() const override;
   std::optional<CheckpointPoint> take_transferred_checkpoint() override;
+  LogIndex get_foreign_end_index() const override { return foreign_end_index_; }
   uint32_t get_id_loss_count() const override { return id_loss_count_; }
   void require_id_loss_count(uint32_t count, const std::vector<ReplicaIndex>& sources) override;
   bool has_damaged_checkpoint() const {

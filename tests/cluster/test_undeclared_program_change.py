@@ -69,3 +69,23 @@ def test_disk_is_replaceable_after_an_undeclared_program_change(mixed_cluster):
                or mixed_cluster.get_status()[name].get("commit_position") == 2)
     assert not has_refused_the_log()
     mixed_cluster.wait_until_ready(name)
+
+
+def test_disk_that_was_lost_before_the_change_is_replaceable(create_cluster, programs):
+    cluster = create_cluster()
+    cluster.command = (programs[0],)
+    cluster.start("--replicas", 3, "--proxies", 1)
+    cluster.connect_client().execute_command("KV.SET", "request", "key", "value")
+    wait_until(lambda: all(cluster.get_node_status(name)["commit_position"] == 1
+                           for name in cluster.list_node_names("replicas")))
+    cluster.stop()
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    cluster.command = (programs[1],)
+    for name in "replica-0", "replica-1", "proxy-0":
+        cluster.start_node(name)
+    cluster.wait_until_ready("proxy-0")
+    wait_until(lambda: all(cluster.get_node_status(name)["checkpoint_index"] > 0
+                           for name in ("replica-0", "replica-1")))
+    cluster.start_node("replica-2")
+    cluster.wait_until_ready()
+    assert cluster.get_node_status("replica-2")["commit_position"] == 1

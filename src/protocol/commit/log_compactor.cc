@@ -29,6 +29,10 @@ void LogCompactor::update(LogIndex final_index) {
     first_peer_index = std::min(
         first_peer_index, std::min(heartbeat.stored_index, heartbeat.execution.final_index) + 1);
   });
+  // An empty disk would fetch these entries from memory, in place of the checkpoint.
+  oldest_peer_checkpoint_ =
+      std::max(oldest_peer_checkpoint_,
+               std::min(checkpoint_index_, context_.execution.get_summary().foreign_end_index));
   context_.wal.retain_for_peers(first_peer_index);
   // No checkpoint can release the log while the state loads, and the replica must keep voting.
   context_.wal.extend_size_limit(context_.execution.is_blocked() &&

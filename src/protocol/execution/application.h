@@ -102,6 +102,8 @@ class Application {
   // checkpoint's. execute() may return false until the state has been loaded.
   virtual std::optional<CheckpointPoint> take_transferred_checkpoint() = 0;
 
+  // The last executed entry that an empty disk could not execute, or 0. A checkpoint follows it.
+  virtual LogIndex get_foreign_end_index() const { return {}; }
   // How often request IDs of this state were discarded. It differs between replicas only after
   // release 0.3.0 or an earlier one, whose `accept-loss` did that outside the log.
   virtual uint32_t get_id_loss_count() const { return 0; }

@@ -39,6 +39,7 @@ struct StorageSummary {
   std::optional<CheckpointPoint> transferred_checkpoint;
   std::optional<Bytes> control_payload;
   LogIndex log_save_index;
+  LogIndex foreign_end_index;
 };
 
 // The ordering thread's end of the StorageQueues (journal/execution-thread.md). No call waits. The

@@ -32,7 +32,8 @@ bool is_same_summary(const StorageSummary& left, const StorageSummary& right) {
          left.oldest_position == right.oldest_position &&
          get_transferred_index(left) == get_transferred_index(right) &&
          left.control_payload == right.control_payload &&
-         left.log_save_index == right.log_save_index;
+         left.log_save_index == right.log_save_index &&
+         left.foreign_end_index == right.foreign_end_index;
 }
 
 }  // namespace
@@ -288,7 +289,8 @@ class StorageServer::Implementation {
     StorageSummary summary{
         application_.get_checkpoint(),          application_.get_newest_digest(),
         application_.get_oldest_position(),     application_.get_transferred_checkpoint(),
-        application_.propose_control_payload(), application_.get_log_save_index()};
+        application_.propose_control_payload(), application_.get_log_save_index(),
+        application_.get_foreign_end_index()};
     if (sent_summary_ && is_same_summary(*sent_summary_, summary)) return has_changed_condition;
     sent_summary_ = std::make_shared<const StorageSummary>(std::move(summary));
     stage_event(sent_summary_);
