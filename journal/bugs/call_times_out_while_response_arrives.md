@@ -9,4 +9,6 @@
 - **Gain:** The run at 4 Mbit/s now ends after 57 s, in one run. About half of its bytes are still those of pages that the stream has
   requested from a second peer.
 - **Cost:** A caller that returns to a slow peer can wait two minutes for it.
+- **Wrong guess:** That proxies need this too. A tester (a model) showed that their abandoned `LOG.READ` fetches then occupied all
+  workers and the link, so they extend no call.
 - **Test:** `RpcTest.RepeatedCallReceivesAResponseThatTakesLongerThanItsTimeout`.

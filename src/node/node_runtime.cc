@@ -158,6 +158,8 @@ class NodeRuntime::Implementation {
     fault_injector_->set_members(members);
     replica_directory_.emplace(members, key_ring, *loop_, *transport_, *fault_injector_,
                                encode_values(select_settings(settings_, membership_)));
+    // A proxy asks for a smaller page instead. A long call would outlast the read that needs it.
+    if (kind_ == NodeKind::kProxy) replica_directory_->stop_extending_calls();
     reload_runner_ = runner_factory_->create_runner("reload", TaskPriority::kLatencySensitive);
     placement_runner_ =
         runner_factory_->create_runner("placement", TaskPriority::kLatencySensitive);

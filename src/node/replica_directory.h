@@ -26,7 +26,6 @@ class ReplicaDirectory final : public PeerRpcClient {
   // Blocks while it resolves the addresses. `replicas` is as from list_slot_configs().
   void set_replicas(std::vector<NodeConfig> replicas);
   void set_key_ring(const KeyRing& key_ring) { rpc_client_.set_key_ring(key_ring); }
-  // So that no slow link delays a shutdown.
   void stop_extending_calls() { rpc_client_.stop_extending_calls(); }
 
   Result<Bytes> call(ReplicaIndex replica, std::string_view method, ByteView request) override;
