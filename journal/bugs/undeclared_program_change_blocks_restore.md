@@ -8,4 +8,6 @@
   log in memory. The first fix lacked the second part, which CI showed: an empty disk fetched the write from there unless
   every replica had reported that checkpoint.
 - **Limit:** A restore to a position before that checkpoint still needs the earlier program, or the declaration.
+- **Side effect:** That checkpoint raced with the next write of `test_sweep_example_opens_an_existing_ledger`, which needs
+  that write in the log. The test now waits for the checkpoint first, and has the same assertions.
 - **Test:** `test_undeclared_program_change.py`, two former expected failures.

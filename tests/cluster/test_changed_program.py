@@ -197,6 +197,8 @@ def test_sweep_example_opens_an_existing_ledger(start_cluster, tmp_path):
 
     cluster.command = (sweep_program,)
     cluster.start()
+    # The replay of the credit causes this checkpoint. The sweep must stay in the log after it.
+    wait_until(lambda: cluster.get_node_status("replica-0")["checkpoint_index"] > 0)
     send_command = cluster.connect_client().execute_command
     assert send_command(*credit) == [1, b"ok", 100, 0]
     assert send_command("PAYOUT.SWEEP", "request-2", "shop", "bank") == [2, b"ok", 0, 0]
