@@ -9,6 +9,7 @@
 #include "config/member_config.h"
 #include "node/fault_injector.h"
 #include "node/membership_discovery.h"
+#include "protocol/membership/generation_entry.h"
 #include "protocol/membership/membership_change.h"
 #include "protocol/membership/membership_relation.h"
 #include "replica/replica_status_json.h"
@@ -199,7 +200,6 @@ Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
   }
 }
 
-// A voter that does not answer keeps the tokens of the previous seal, which may still be valid.
 std::vector<Member> MembershipClient::collect_tokens(Membership& next) const {
   const auto answers = client_->call_all(list_member_configs(config_, next.voters), "issue_tokens",
                                          nlohmann::json::object(), kActionStatusTimeout);
@@ -208,6 +208,7 @@ std::vector<Member> MembershipClient::collect_tokens(Membership& next) const {
     Member& voter = next.voters[index];
     if (!answers[index]) {
       fmt::print(stderr, "{}: {}\n", voter.name, answers[index].get_error().message);
+      mark_voter_absent(voter);
       continue;
     }
     voter.tokens = {answers[index]->value("disk_id", uint64_t{0}),

@@ -153,8 +153,13 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
             format_log_id(plan.lineage.id), plan.view);
   if (!has_joined) lineage_tracker_.join_log(plan.lineage);
   context_.metadata.merge_incarnations(plan.incarnations);
-  if (!is_participating() || metadata.is_resumed_copy() ||
-      context_.metadata.is_incarnation_superseded()) {
+  // The peers know only the planned incarnation, and would give the next one to a replacement.
+  const uint32_t planned_incarnation = plan.incarnations.values[context_.self];
+  const bool has_planned_incarnation =
+      planned_incarnation >= get_first_incarnation(get_epoch(plan.view)) &&
+      context_.metadata.take_planned_incarnation(planned_incarnation);
+  if (!has_planned_incarnation && (!is_participating() || metadata.is_resumed_copy() ||
+                                   context_.metadata.is_incarnation_superseded())) {
     context_.metadata.take_new_incarnation(get_epoch(plan.view));
   }
   context_.metadata.set_disk_state(DiskState::kConfirmed);

@@ -117,8 +117,8 @@ void Cluster::exclude_attempts(size_t first_index, size_t end_index) {
 
 bool Cluster::is_error_expected(const Attempt& attempt) const {
   if (attempt.reply.find("upgrade finalize") != Bytes::npos)
-    return std::max(attempt.execution_version, options_.versions.execution) <
-           kLedgerExecutionVersion;
+    return attempt.execution_version < kLedgerExecutionVersion &&
+           (has_lost_versions_ || options_.versions.execution < kLedgerExecutionVersion);
   check::RespReader reader(attempt.command);
   reader.read_array_header();
   return reader.read_bulk_string() == "LOG.READ" &&
@@ -169,6 +169,10 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
     world_.trace("no loss is accepted: {}", plan.get_error().message);
     return false;
   }
+  has_lost_versions_ |= std::ranges::all_of(voters, [&](MemberSlot voter) {
+    return contains_replica(unreachable, voter) ||
+           replicas_[voter].get_membership().versions.execution < kLedgerExecutionVersion;
+  });
   unrelated_log_ids_ = served_log_ids_;
   std::erase_if(unrelated_log_ids_, [&](LogId id) { return plan->lineage.replaces_log(id); });
   served_log_ids_.insert(plan->lineage.id);

@@ -117,6 +117,7 @@ class Cluster {
   std::set<LogId> unrelated_log_ids_;
   HostMask forked_replicas_ = 0;
   Position last_losable_position_;
+  bool has_lost_versions_ = false;  // No voter had them at an accepted loss.
   uint64_t connection_count_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/membership/generation_entry.h"
 #include "protocol/membership/membership_change.h"
 
 namespace cidrel::simulation {
@@ -125,7 +126,10 @@ bool MembershipOperator::propose_change(Membership next) {
   for (Member& voter : next.voters) {
     ReplicaHost& host = cluster_.get_replica(voter.slot);
     const std::optional<EntryTokens> tokens = host.issue_tokens();
-    if (!tokens) continue;
+    if (!tokens) {
+      mark_voter_absent(voter);
+      continue;
+    }
     voter.tokens = *tokens;
     const DiskState disk_state = host.get_status().disk_state;
     if (!host.may_be_incomplete() && disk_state != DiskState::kIncomplete &&

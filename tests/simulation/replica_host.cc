@@ -316,7 +316,9 @@ std::optional<EntryTokens> ReplicaHost::issue_tokens() {
   if (!get_node() || is_paused()) return std::nullopt;
   const Result<EntryTokens> tokens = node_->get_generations().issue_tokens();
   // Until the disk is confirmed, a restart of the process counts as the reboot again.
-  if (tokens && !is_rebooted_) issued_boot_ids_.insert(tokens->boot_id);
+  const bool is_token_file_damaged = std::ranges::any_of(
+      damaged_files_, [](const DamagedFile& file) { return file.path.ends_with(".boot-id"); });
+  if (tokens && !is_rebooted_ && !is_token_file_damaged) issued_boot_ids_.insert(tokens->boot_id);
   return tokens ? std::optional(*tokens) : std::nullopt;
 }
 

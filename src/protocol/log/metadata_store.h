@@ -155,6 +155,12 @@ class MetadataStore {
     CIDREL_ASSERT(!metadata_.is_complete(), "incarnation {}", get_incarnation());
     if (is_incarnation_superseded()) set_incarnation(highest_reported_incarnation_);
   }
+  // Fails if this replica or a peer knows a later one.
+  bool take_planned_incarnation(uint32_t incarnation) {
+    if (incarnation < std::max(highest_reported_incarnation_, get_incarnation())) return false;
+    if (incarnation > get_incarnation()) set_incarnation(incarnation);
+    return true;
+  }
   void take_new_incarnation(uint64_t epoch) {
     set_incarnation(std::max(std::max(highest_reported_incarnation_, get_incarnation()) + 1,
                              get_first_incarnation(epoch)));

@@ -55,7 +55,7 @@ void name_disks_of_absent_voters(const Membership& current, const IncarnationVec
     }
     const Member& previous = current.voters[*index];
     const uint64_t identity = compute_disk_identity(current, previous, incarnations.values[*index]);
-    if (voter.tokens.disk_id != 0 && voter.tokens != previous.tokens) continue;
+    if (voter.tokens.disk_id != 0 && voter.tokens.boot_id != 0) continue;
     voter.tokens =
         identity == previous.tokens.disk_id ? previous.tokens : EntryTokens{.boot_id = identity};
   }

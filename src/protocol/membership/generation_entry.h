@@ -54,7 +54,9 @@ bool holds_seal(const Membership& membership, const LogLineage& lineage, const R
 // Returns the tokens with which `voter` enters `membership`. Where it issued none, the seal's hash
 // stands in, so that the voter can take them over later.
 EntryTokens get_entry_tokens(const Membership& membership, const Member& voter);
-// For each voter of both generations that has issued no new tokens, names its newest disk in
+// For a proposed voter that has issued no tokens. A running one may issue its earlier ones again.
+inline void mark_voter_absent(Member& voter) { voter.tokens.boot_id = 0; }
+// For each voter of both generations that is marked absent, names its newest disk in
 // `next`. The tokens of an earlier seal may be those of a disk that has been replaced since.
 void name_disks_of_absent_voters(const Membership& current, const IncarnationVector& incarnations,
                                  Membership& next);

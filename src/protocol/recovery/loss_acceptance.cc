@@ -170,10 +170,13 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
   for (const ReplicaIndex replica : reachable) {
     const ReplicaStatus& status = *statuses[replica];
     plan.lineage.add_replaced_log(status.lineage.id);
+    const bool is_voting =
+        (status.state == ReplicaState::kNormal || status.state == ReplicaState::kViewChange) &&
+        status.disk_state == DiskState::kConfirmed;
+    const auto incarnation = static_cast<uint32_t>(status.incarnation);
     plan.incarnations.values[replica] =
-        status.state == ReplicaState::kRecovering || is_copied_disk(status.disk_state)
-            ? get_first_incarnation(get_epoch(plan.view))
-            : static_cast<uint32_t>(status.incarnation);
+        is_voting ? incarnation
+                  : std::max(incarnation + 1, get_first_incarnation(get_epoch(plan.view)));
   }
   for (const ReplicaIndex replica : reachable) {
     for (const LogId id : statuses[replica]->lineage.replaced_ids)

@@ -59,11 +59,21 @@ void Registration::compare_tokens() {
   metadata.persist();
 }
 
+void Registration::announce_new_incarnation(View view) {
+  context_.metadata.take_new_incarnation(get_epoch(view));
+  context_.metadata.persist();
+  round_.restart_round(/*has_new_incarnation=*/true);
+}
+
 void Registration::register_incarnation(bool is_confirmed_by_operator) {
   MetadataStore& metadata = context_.metadata;
   const std::optional<View> view = round_.find_recorded_view();
   // A rollback must not let the replica take an incarnation again under which it has voted.
   if (is_confirmed_by_operator && round_.count_replies() >= context_.quorums.get_fault_limit()) {
+    // The volume may have moved, and its original must not pass for it. Every later registration
+    // or recovery asks one of these f peers.
+    if (!round_.has_new_incarnation() && !metadata.has_shutdown_record())
+      return announce_new_incarnation(context_.get_view());
     metadata.set_disk_state(DiskState::kConfirmed);
     metadata.persist();
     return;
@@ -84,9 +94,7 @@ void Registration::register_incarnation(bool is_confirmed_by_operator) {
       metadata.persist();
       return;
     }
-    metadata.take_new_incarnation(get_epoch(highest_view));
-    metadata.persist();
-    round_.restart_round(/*has_new_incarnation=*/true);
+    announce_new_incarnation(highest_view);
   }
   if (metadata.is_disk_state_durable()) round_.send_request_if_due();
 }

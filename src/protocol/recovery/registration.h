@@ -34,6 +34,7 @@ class Registration {
 
  private:
   void compare_tokens();
+  void announce_new_incarnation(View view);
   void register_incarnation(bool is_confirmed_by_operator);
 
   ReplicaContext& context_;

@@ -98,6 +98,50 @@ TEST_P(EntryTokenScenario, OriginalOfADiskThatAnAcceptedLossReplacedRecovers) {
   expect_debit_to_survive();
 }
 
+TEST_P(EntryTokenScenario, PeersKnowEachIncarnationThatAnAcceptedLossGives) {
+  verifies_history_ = false;
+  start_three_voters(0);
+  get_replica(0).wipe_disk();
+  get_replica(2).lose_power();
+  get_network().isolate_hosts(get_replica_mask(2));
+  cluster_->start_all();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(1s);
+  for (const HostIndex host : {0, 1}) {
+    EXPECT_EQ(get_replica(host).read_stored_metadata().incarnations.values[2],
+              get_replica(2).get_status().incarnation);
+  }
+}
+
+TEST_P(EntryTokenScenario, ChangeAfterAnAcceptedLossKeepsTheSurvivorConfirmed) {
+  verifies_history_ = false;
+  start_three_voters(0);
+  commit_change(plan_same_voters());
+  wait_for_convergence();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  get_replica(1).wipe_disk();
+  for (const HostIndex host : {0, 1}) get_replica(host).start();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(2s);
+  commit_change(plan_same_voters());
+  EXPECT_EQ(get_replica(0).get_status().disk_state, DiskState::kConfirmed);
+  commit_credits(0, "other", 1);
+}
+
+// The volume may have moved to another machine, and its original must not pass for it.
+TEST_P(EntryTokenScenario, DiskThatTheOperatorConfirmsTakesANewIncarnation) {
+  start_three_voters(0);
+  get_replica(0).crash();
+  get_replica(2).lose_power();
+  get_replica(2).start();
+  expect_wait_and_confirm_disks();
+  commit_credits(0, "other", 1);
+  EXPECT_EQ(get_replica(2).get_status().incarnation, 1u);
+  EXPECT_EQ(get_replica(1).read_stored_metadata().incarnations.values[2], 1u);
+}
+
 TEST_P(EntryTokenScenario, ShutdownRecordConfirmsNoRollbackAcrossASeal) {
   start_three_voters(1);
   // Replica 2 stops beside replica 0 alone, which then stores a seal but misses its commit.

@@ -1,0 +1,9 @@
+# A moved volume that `confirm-disk` confirmed shared its incarnation with its original
+
+- **Found by:** an independent tester (a model), on real processes. One variant is also in release 0.4.0.
+- **Symptom:** A volume moved by a snapshot while one peer was down. After a `member add`, the original machine voted, and an acknowledged debit was lost.
+- **Cause:** `confirm-disk` skipped the registration, so nothing told the two disks apart.
+- **Fix:** It takes a new incarnation, which the f answering peers record. Any later registration or recovery asks one of them.
+- **Cost:** One more round trip and two flushes before the confirmation.
+- **Test:** `DiskThatTheOperatorConfirmsTakesANewIncarnation`.
+- **Not changed:** A disk with a shutdown record takes none. `reboots.pml` still models a confirmation without a new incarnation.
