@@ -131,6 +131,9 @@ void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
   std::vector<ReplicaHost*> running = list_voters(cluster);
   while (running.size() > get_quorums(cluster).get_majority()) {
     ReplicaHost* replica = random.draw_element(running);
+    // A file that only a start reads may still be damaged, which is one of the f failures.
+    const auto damaged = std::ranges::find_if(running, &ReplicaHost::may_be_incomplete);
+    if (damaged != running.end()) replica = *damaged;
     replica->crash();
     std::erase(running, replica);
   }
