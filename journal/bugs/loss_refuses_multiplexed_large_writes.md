@@ -8,4 +8,7 @@
   flight, which undid its growth.
 - **Fix:** A resend repeats its first header, after which 20% were lost twice. Two losses of a large batch count as
   random, and without a queue they do not cut the window.
+- **Second cause:** Resent batches give no latency sample, so one batch that had waited for a lost one could reduce the
+  window to 21 KB. Beside losses without a queue, the first reduction now needs four slow samples
+  (`LatencyBesideRandomLossesReducesTheWindowOnlyIfItLasts`).
 - **Test:** `DatagramLossGetsNoLightLoadWithLargeWritesRefused`.

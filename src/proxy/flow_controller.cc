@@ -55,6 +55,7 @@ constexpr Duration kRoundTripPerMinWindowByte = 250ns;
 constexpr uint64_t kWindowIncrementBytes = 4 << 10;
 // A latency that outlasts this many reductions is that of the proxy's own link or processor.
 constexpr int kMaxReductionCount = 8;
+constexpr int kLossySampleCount = 4;
 // On a long path, where each reduction takes a round trip, fewer suffice after this time.
 constexpr int kMinReductionCount = 3;
 constexpr Duration kMaxReductionDuration = 1500ms;
@@ -286,8 +287,12 @@ void FlowController::finish_commit_sample(MonotonicTime now) {
     target_delay_ = std::clamp(sample.min_total_latency,
                                std::max(min_target_delay_, target_delay_ / 2), target_delay_);
     reduction_ = {};
+    lossy_sample_count_ = 0;
     return;
   }
+  // The few batches of a sample that were not lost may all have waited for a lost one.
+  const bool has_random_loss = !has_path_queue_ && now - last_loss_time_ < 2 * kSampleDuration;
+  if (!is_saturated_ && has_random_loss && ++lossy_sample_count_ < kLossySampleCount) return;
   const double writes_per_second =
       static_cast<double>(std::max(known_position_, sample.first_position) -
                           sample.first_position) /

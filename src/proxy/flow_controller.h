@@ -141,6 +141,7 @@ class FlowController {
   BlockCause window_cause_ = BlockCause::kMaxInFlight;  // Of the last reduction.
   std::optional<BlockCause> block_cause_;               // Since `update_time_`.
   int standing_sample_count_ = 0;
+  int lossy_sample_count_ = 0;  // Consecutive slow commit samples beside random losses.
   MonotonicTime update_time_;
   MonotonicTime delay_end_time_;
   uint64_t pending_bytes_ = 0;  // At `update_time_`.

@@ -41,6 +41,14 @@ TEST_F(FlowControllerTest, StandingLatencyReducesTheWindowToWhatCommitsInTheTarg
   EXPECT_NEAR(flow_.get_window_bytes(), 104 << 10, 1);
 }
 
+TEST_F(FlowControllerTest, LatencyBesideRandomLossesReducesTheWindowOnlyIfItLasts) {
+  for (int count = 1; count <= 4; ++count) {
+    flow_.record_loss(now_ + 400ms, now_, 0, 1);
+    commit_sample(110ms, 800 << 10);
+    EXPECT_EQ(flow_.get_window_bytes() < (128u << 10), count == 4) << count;
+  }
+}
+
 TEST_F(FlowControllerTest, FixedHoldLeavesTheWindow) {
   FlowController flow(kMaxWindowBytes, ProxyOptions(), 1s);
   for (int count = 0; count < 300; ++count) {
