@@ -112,6 +112,20 @@ TEST_P(AdmissionScenario, OverloadEndsWithItsBurstOnALongPath) {
   EXPECT_GT(collect_replies(burst_clients).overloaded_count, 0);
 }
 
+TEST_P(AdmissionScenario, BurstOfRequestReplyClientsOnALongPathGetsNothingRefused) {
+  start_cluster_on_long_path();
+  Clients clients = connect_clients(1);
+  run_light_load(clients, 3s);
+  Clients burst_clients = connect_clients(64);
+  run_periodically(2s, 5ms, [&] {
+    send_appends(clients, kSmallPayloadBytes);
+    send_appends_if_idle(burst_clients, 4096);
+  });
+  run_light_load(clients, 8s);
+  EXPECT_EQ(collect_replies(clients).error_count, 0);
+  EXPECT_EQ(collect_replies(burst_clients).error_count, 0);
+}
+
 // Each client repeats a refused command at once, so there is always another one to refuse.
 TEST_P(AdmissionScenario, RefusalsOfRequestReplyClientsEndWithTheOpenLoopLoad) {
   start_cluster_on_long_path();
@@ -270,7 +284,7 @@ TEST_P(AdmissionScenario, PacketLossGetsNoPipelinedReadsRefused) {
 
   limit_link(kAllReplicas, get_proxy_mask(0), {.loss_probability = 0.05});
   // A window that losses keep reducing makes each round slower than the last.
-  for (int round = 0; round < 5; ++round) EXPECT_EQ(read_holds().error_count, 0);
+  for (int round = 0; round < 10; ++round) EXPECT_EQ(read_holds().error_count, 0);
 }
 
 // The link needs about 1 s for all replies, and the request timeout is 5 s.
@@ -338,11 +352,15 @@ TEST_P(AdmissionScenario, PipelineOfSmallListReadsTakesFewCommits) {
 
 // A batch holds only three of these reads, and each overtaken batch costs another round trip.
 TEST_P(AdmissionScenario, KnownIssueReorderingSlowsAPipelineOfSmallListReads) {
-  options_.network = {.delay = 5ms, .jitter = 0ns};
+  options_.network.delay = 5ms;
+  // Deadlines would restore the order.
+  options_.replica.protocol.ordering = Ordering::kLeader;
   start_cluster();
   commit_credits(0, "alice", 1);
-  const Duration max_duration = 10 * measure_pipeline({"LEDGER.DUEHOLDS", "0", "1"});
-  get_network().set_conditions({.delay = 5ms, .jitter = 3us});
+  const MonotonicTime start_time = world_.get_time();
+  commit_credits(0, "shop", 1);
+  const Duration max_duration = 3 * (world_.get_time() - start_time);
+  ASSERT_LT(measure_pipeline({"LEDGER.GETACCOUNT", "alice"}), max_duration);
   const Duration duration = measure_pipeline({"LEDGER.DUEHOLDS", "0", "1"});
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, max_duration), "max_duration");
 }
