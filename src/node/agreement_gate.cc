@@ -209,8 +209,10 @@ void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& 
     } else if (membership && membership->supersedes(get_membership())) {
       MembershipReport report = decode_report(*membership, encoded_log);
       report.is_unsolicited = has_echo && echoed_instance_id != parameters_.instance_id;
-      parameters_.handle_report(report);
-      needs_echo = report.is_unsolicited && parameters_.is_replica;
+      if (!report.log.has_unproven_seal) {
+        parameters_.handle_report(report);
+        needs_echo = report.is_unsolicited && parameters_.is_replica;
+      }
     }
   }
   if (announcement.needs_answer || needs_echo) send_announcement(source, needs_echo);

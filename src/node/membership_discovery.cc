@@ -62,7 +62,7 @@ std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const 
 
   std::vector<MembershipReport> reports;
   for (std::optional<MembershipReport>& answer : answers) {
-    if (answer) reports.push_back(*std::move(answer));
+    if (answer && !answer->log.has_unproven_seal) reports.push_back(*std::move(answer));
   }
   drop_guessed_founders(config, reports);
   return reports;

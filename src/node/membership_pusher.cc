@@ -27,6 +27,7 @@ void MembershipPusher::push_membership(MonotonicTime now) {
   next_push_time_ = now + kPushInterval;
   // In generation 0, every file begins with the members.
   if (gate_.get_membership().get_generation() == 0) return;
+  if (gate_.make_report().log.has_unproven_seal) return;
   std::vector<AgreementGate::SilentNode> receivers = gate_.list_silent_nodes(now);
   const FaultPlan plan = fault_injector_.copy_plan();
   std::erase_if(receivers, [&](const AgreementGate::SilentNode& node) {

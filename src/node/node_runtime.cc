@@ -371,7 +371,8 @@ class NodeRuntime::Implementation {
     CIDREL_ASSIGN_OR_RETURN(const Membership membership,
                             decode_membership_offer(request, node_.name));
     CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(*loop_, kAdminTimeout, [this, membership] {
-      if (gate_->get_agreement_time() == MonotonicTime::min()) handle_announcement({membership});
+      if (gate_->get_agreement_time() == MonotonicTime::min())
+        handle_announcement({.membership = membership, .is_unsolicited = true});
       return Status();
     }));
     return Bytes();

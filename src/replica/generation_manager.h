@@ -125,7 +125,9 @@ class GenerationManager final : public MembershipFollower {
   Versions founding_versions_ = parameters_.member.supported_versions;  // Every founder has them.
   bool is_stored_ = false;  // Whether the directory has any Membership.
   // The directory was empty, and the replica has not been ready since.
-  bool is_isolated_ = false;  // No other member has answered the last discovery.
+  // The last discovery has found no majority of this generation's voters, and no serving member.
+  bool is_isolated_ = false;
+  LogPoint unsolicited_seal_;  // The last that was adopted because of that.
   bool is_provisional_ = false;
   MonotonicTime readiness_check_time_;
   std::optional<Membership> correction_;

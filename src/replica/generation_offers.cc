@@ -15,6 +15,8 @@ ReportedLog GenerationManager::describe_log() {
                   .is_serving = !is_suspended() && membership_.epoch >= get_epoch(own.view) &&
                                 replica_->is_log_serving()};
   is_isolated_ &= !log.is_serving;
+  log.has_unproven_seal =
+      membership_.seal == unsolicited_seal_ && own.log.get_commit_point() < unsolicited_seal_.index;
   log.has_served_recently = selector_.record_service(poll_time_, log.is_serving) &&
                             membership_.find_voter_index(parameters_.member.name);
   // An empty disk may have the ID that `cidrel format` drew.
@@ -39,15 +41,28 @@ bool GenerationManager::handle_announcement(const MembershipReport& report) {
   const bool lacks_seal =
       seal.index > own.log.get_last_index() ||
       (seal.index > own.log.get_commit_point() && own.log.get_point(seal.index) != seal);
-  if (report.is_unsolicited && lacks_seal && !own.is_empty && !is_isolated_) return true;
+  if (report.is_unsolicited && lacks_seal && !own.is_empty) {
+    if (!is_isolated_ || (!is_suspended() && replica_->is_log_serving())) return true;
+    unsolicited_seal_ = seal;
+  }
   offer_membership(report.membership);
   return true;
 }
 
 void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) {
-  is_isolated_ = std::ranges::all_of(reports, [&](const MembershipReport& report) {
-    return report.log.name == parameters_.member.name;
+  // Any majority of this generation's voters has a committed seal. A serving voter asks only its
+  // silent members, but then its own report serves.
+  const auto is_in_generation = [&](const MembershipReport& report) {
+    return report.membership.is_same_generation(membership_);
+  };
+  const auto voter_count = std::ranges::count_if(reports, [&](const MembershipReport& report) {
+    return is_in_generation(report) &&
+           (lacks_reported_log(report) || membership_.find_voter_index(report.log.name));
   });
+  is_isolated_ = (2 * voter_count < std::ssize(membership_.voters) || reports.size() <= 1) &&
+                 std::ranges::none_of(reports, [&](const MembershipReport& report) {
+                   return is_in_generation(report) && report.log.is_serving;
+                 });
   // The replica is between two logs, or the next poll() changes its Membership anyway.
   if (parameters_.execution.is_discarding() || offer_) return;
   offer_ =

@@ -1,6 +1,8 @@
 """Voters whose list of members is outdated, after a rollback or a takeover."""
 
+import contextlib
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -9,7 +11,7 @@ import redis
 from harness import wait_until
 from reboots import power_off_replicas
 from test_known_deployment_issues import KnownIssue
-from test_member_discovery import DISCOVERY_SECONDS, remove_members, start_nodes
+from test_member_discovery import DISCOVERY_SECONDS, omit_tables, remove_members, start_nodes
 from test_membership import drop_tables, list_names, set_voters
 from test_old_disks import roll_back_in_place
 
@@ -103,6 +105,31 @@ def test_format_refuses_while_a_proxy_reaches_the_grown_cluster(start_cluster):
     result = cluster.run_with_config("format", "--name", "replica-0", check=False)
     cluster.config_path.write_text(text)
     assert result.returncode == 1 and "has been founded, as proxy-0 shows" in result.stderr
+
+
+def test_two_members_that_missed_a_move_and_answer_each_other_rejoin(start_cluster):
+    cluster = start_founders(start_cluster, 3, 1)
+    cluster.wait_until_ready()
+    stale_names, new_names = list_names(2, 3), list_names(4, 5)
+    cluster.kill_nodes(*stale_names)
+    add_learners(cluster, len(new_names))
+    set_voters(cluster, 2, 4, 5, options=["--allow-absent"])
+    remove_members(cluster, list_names(0, 1), "--allow-absent")
+    cluster.kill_nodes(*new_names)
+    # Each discovery reads the file again, so these two need a copy without the new tables.
+    old_path = cluster.config_path.with_name("old.toml")
+    with omit_tables(cluster, new_names):
+        shutil.copy(cluster.config_path, old_path)
+    with contextlib.ExitStack() as stack:
+        for name in stale_names:
+            process = stack.enter_context(subprocess.Popen(
+                [*cluster.command, "replica", "--config", old_path, "--name", name]))
+            stack.callback(process.kill)
+        for name in stale_names:
+            cluster.get_node_status(name)
+        time.sleep(DISCOVERY_SECONDS)
+        start_nodes(cluster, new_names)
+        cluster.wait_until_ready(*stale_names)
 
 
 def replace_standby_after_takeover(start_cluster, removed_names):

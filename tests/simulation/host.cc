@@ -97,7 +97,8 @@ void Host::start_discovery(DiscoveryTimer::Request request) {
     if (environment_.network.is_cut(index_, peer->index_) || peer->is_paused()) {
       duration = kDiscoveryTimeout;
     } else if (peer->is_running_ && !peer->is_crashing_) {
-      reports.push_back(peer->gate_->make_report());
+      MembershipReport report = peer->gate_->make_report();
+      if (!report.log.has_unproven_seal) reports.push_back(std::move(report));
     }
   }
   world_.get_scheduler().schedule_after(duration, [this, reports, start_count = start_count_] {

@@ -16,7 +16,10 @@ struct ReportedLog {
   bool is_serving = false;  // The log has a leader that a majority follows.
   // The node is a voter, and that was true a few seconds ago.
   bool has_served_recently = false;
-  CIDREL_FIELDS(name, lineage, view, is_serving, has_served_recently)
+  // The node has its Membership from an unsolicited announcement, and lacks the seal. It may be
+  // that of a clone, so receivers drop the report.
+  bool has_unproven_seal = false;
+  CIDREL_FIELDS(name, lineage, view, is_serving, has_served_recently, has_unproven_seal)
 };
 
 struct MembershipReport {

@@ -1,5 +1,7 @@
 // A block-level clone has the cluster's LogId, and may reach a member whose address it has kept.
 
+#include <gtest/gtest-spi.h>
+
 #include "config/cluster_settings.h"
 #include "protocol/membership/membership_change.h"
 #include "simulation/scenarios/membership_scenario.h"
@@ -10,6 +12,37 @@ namespace {
 // It sends under the slot of replica 0, and receives nothing.
 class CloneScenario : public MembershipScenario, private MessageSender {
  protected:
+  Membership make_cloned_membership() {
+    const Membership current = cluster_->get_membership();
+    const ReplicaStatus status = get_replica(0).get_status();
+    Membership cloned = *plan_version_change(current, current.versions);
+    cloned.log_ids = {status.lineage.id};
+    cloned.seal = {.index = status.last_index + 1000};
+    cloned.seal.key.view = status.view + 1;
+    return cloned;
+  }
+
+  // Replica 3 hears the clone while the voters are down. They return one after the other.
+  void announce_during_outage() {
+    start_with_learners(1);
+    const Membership current = cluster_->get_membership();
+    const Membership cloned = make_cloned_membership();
+    for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+    world_.run_for(3s);
+    announce_from_clone(cloned);
+    world_.run_for(100ms);
+    cluster_->set_membership(current);
+    for (const HostIndex host : {0, 1, 2}) {
+      get_replica(host).start();
+      world_.run_for(1s);
+    }
+  }
+
+  void replace_learner_disk() {
+    get_replica(3).wipe_disk();
+    get_replica(3).start();
+  }
+
   void announce_from_clone(const Membership& membership) {
     const ReplicaStatus status = get_replica(0).get_status();
     AgreementGate gate({"r0", "zone", true, membership,
@@ -39,15 +72,38 @@ TEST_P(CloneScenario, SealOfACloneMovesNoMember) {
   start_with_learners(1);
   world_.run_for(1s);
   const Membership current = cluster_->get_membership();
-  const ReplicaStatus status = get_replica(0).get_status();
-  Membership cloned = *plan_version_change(current, current.versions);
-  cloned.log_ids = {status.lineage.id};
-  cloned.seal = {.index = status.last_index + 1000};
-  cloned.seal.key.view = status.view + 1;
+  const Membership cloned = make_cloned_membership();
   for (int count = 0; count < 20; ++count) {
     announce_from_clone(cloned);
     commit_credits(0, "account", 1);
     world_.run_for(100ms);
+    ASSERT_TRUE(cluster_->get_membership().is_same_generation(current));
+  }
+}
+
+TEST_P(CloneScenario, IsolatedLearnerPassesTheSealOfACloneToNobody) {
+  announce_during_outage();
+  for (const HostIndex host : {0, 1, 2}) EXPECT_EQ(get_generation_of(host), 1);
+  commit_credits(0, "account", 1);
+  replace_learner_disk();
+}
+
+TEST_P(CloneScenario, KnownIssueIsolatedLearnerAdoptsTheSealOfAClone) {
+  announce_during_outage();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_generation_of(3), 1), "get_generation_of");
+  replace_learner_disk();
+}
+
+TEST_P(CloneScenario, ServingVoterIgnoresACloneWhileAMemberIsDown) {
+  start_with_learners(1);
+  commit_change(*operator_->plan_voters({0, 1, 3}));
+  get_replica(2).crash();
+  world_.run_for(2s);
+  const Membership current = cluster_->get_membership();
+  const Membership cloned = make_cloned_membership();
+  for (int count = 0; count < 20; ++count) {
+    announce_from_clone(cloned);
+    world_.run_for(70ms);
     ASSERT_TRUE(cluster_->get_membership().is_same_generation(current));
   }
 }
