@@ -17,6 +17,10 @@ Its disk returns, across a reboot, to a time when the later voters were its lear
 
 The cost is a wait after a reboot while all learners are down. `confirm-disk` ends it.
 
+The first version compared only the lists. An independent tester (a model) let a later voter with a damaged file, or an emptied one of release
+0.4.0, repeat the founder's own list. A later view in any answer now prolongs the wait, and an answer of 0.4.0 does not end it:
+`test_later_voter_with_a_damaged_list_does_not_vouch_for_a_sole_voter`.
+
 Two cases still have identical evidence. In the first, learner B is down, and the voter reboots beside learner A; it must resume. In the
 second, A missed the change that made it a voter, the voter and B committed writes, B is down, and the voter's disk is rolled back. The
 voter's disk and A's answer are the same. That is `test_rolled_back_sole_voter_distrusts_a_learner_that_missed_the_change`.

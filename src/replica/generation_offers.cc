@@ -67,14 +67,18 @@ void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) 
   if (parameters_.execution.is_discarding() || offer_) return;
   offer_ =
       selector_.evaluate_discovery(poll_time_, replica_->describe_member(membership_), reports);
-  // An empty learner has its Membership from this voter.
+  // A member with an empty disk, or without its file, has its Membership from this voter. Release
+  // 0.4.0 reports no log that would show this.
   const auto vouches_for_generation = [&](const MembershipReport& report) {
-    return report.log.name != parameters_.member.name &&
-           report.membership.is_same_generation(membership_) &&
-           (report.log.lineage.id != LogId{} || lacks_reported_log(report));
+    return report.log.name != parameters_.member.name && is_in_generation(report) &&
+           report.log.lineage.id != LogId{};
+  };
+  const auto has_later_view = [&](const MembershipReport& report) {
+    return report.log.view >= make_first_view(membership_.epoch, membership_.get_generation() + 1);
   };
   if (!offer_ && parameters_.member.unknown_replicas.empty() &&
-      std::ranges::any_of(reports, vouches_for_generation))
+      std::ranges::any_of(reports, vouches_for_generation) &&
+      std::ranges::none_of(reports, has_later_view))
     awaits_confirmation_ = false;
 }
 

@@ -14,6 +14,7 @@ from test_known_deployment_issues import KnownIssue
 from test_member_discovery import DISCOVERY_SECONDS, omit_tables, remove_members, start_nodes
 from test_membership import drop_tables, list_names, set_voters
 from test_old_disks import roll_back_in_place
+from test_salvage import flip_bit
 
 pytestmark = pytest.mark.release_only
 
@@ -53,7 +54,10 @@ def roll_back_sole_voter(start_cluster, absent_names):
     for name in absent_names:
         cluster.kill_nodes(name)
     set_voters(cluster, 0, 1, 2, options=["--allow-absent"])
-    cluster.kill_nodes("proxy-0", *{"replica-1", "replica-2"}.difference(absent_names))
+    later_voters = {"replica-1", "replica-2"}.difference(absent_names)
+    wait_until(lambda: all(cluster.get_node_status(name)["role"] in ("leader", "follower")
+                           for name in later_voters))
+    cluster.kill_nodes("proxy-0", *later_voters)
     power_off_replicas(cluster, "replica-0")
     roll_back_in_place(snapshot, cluster.get_data_directory("replica-0"))
     start_nodes(cluster, [*absent_names, "replica-0", "proxy-0"])
@@ -69,6 +73,15 @@ def test_rolled_back_sole_voter_waits_for_its_learners(start_cluster):
     start_nodes(cluster, list_names(1, 2))
     cluster.wait_until_ready()
     assert cluster.get_node_status("replica-0")["generation"] == 3
+
+
+def test_later_voter_with_a_damaged_list_does_not_vouch_for_a_sole_voter(start_cluster):
+    cluster = roll_back_sole_voter(start_cluster, [])
+    flip_bit(cluster.get_data_directory("replica-1") / "membership", 20)
+    cluster.start_node("replica-1")
+    wait_until(lambda: "is not on this disk" in cluster.get_node_status("replica-1")["reason"])
+    time.sleep(DISCOVERY_SECONDS)
+    assert cluster.get_node_status("replica-0")["awaits_disk_confirmation"]
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals a reboot beside one learner")
