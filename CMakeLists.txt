@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(cidrel VERSION 0.4.0 LANGUAGES CXX)
+project(cidrel VERSION 0.4.1 LANGUAGES CXX)
 
 option(CIDREL_BUILD_TESTS "Build the tests and the benchmarks" ON)
 # It cuts the time of a full build. It is off because it changes inlining. Turn it on where the

@@ -157,3 +157,18 @@ The least backlog of a sample may be a better signal. It was not tried.
 - A single deep pipeline was refused while a reduced window waited for its own batches. A connection's wait for its turn
   now counts only while it has nothing in flight.
 - Without a quorum, only the last command of a burst got `OVERLOADED`, and the unsent ones before it got `TIMEOUT`.
+
+### What these fixes cost
+
+The acceptance driver's two workloads, alternating release 0.4.0 with 39df01f7, which has the new evidence of an overload and the paced resends but
+none of the later repairs. The host had 32 cores and other tenants, and the generator was late in most runs, so only large differences mean anything.
+No run had a violation. One run of 0.4.0 ended without a report.
+
+| Workload | Build | Median, ms | `OVERLOADED`, millions | `TIMEOUT` | Longest gap, ms |
+|---|---|---|---|---|---|
+| `stranded-leader` | 0.4.0 | 14.5, 14.1, 20.8 | 2.3, 2.1, 2.5 | 183,351, 195,157, 100,987 | 167, 66, 116 |
+| | 39df01f7 | 25.6, 27.1, 7.1 | 3.7, 2.6, 2.1 | 110,144, 187,188, 151,320 | 47, 48, 68 |
+| `large-commands-and-retries` | 0.4.0 | 67.4, 39.1 | 5.5, 3.5 | 109, 0 | 82, 103 |
+| | 39df01f7 | 20.9, 7.5, 9.2 | 4.0, 2.7, 3.5 | 11,992, 0, 804 | 155, 186, 72 |
+
+Neither build reached the medians of a quiet host, 4 to 10 ms and 3 to 5 ms, in most runs. With large commands, both were still overloaded at the end of most runs.

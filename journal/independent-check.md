@@ -658,3 +658,14 @@ All 109 scripted operator mistakes passed with both commits.
 - Thirty minutes on 0975436, or at an MTU of 1,500. The generators' replies in runs 1 and 3.
 - On separate machines: `memory` durability, an archive, TLS, clock errors, damaged files and a proxy's crash.
 - A restore of the backups above, and upgrade steps 5, 6, 9 and 10.
+
+## The fixes after 0.4.0
+
+Models that wrote none of the code tested 3e2d9e11 on real processes, and then the fixes of their finds. `bugs/` has each find.
+
+| Part | What ran | Finds |
+|---|---|---|
+| Core | 185 random runs with 7,247 fault steps, 227 power cuts and 6.9 million records. They lost, repeated and reordered nothing outside `accept-loss`. The history checker caught 14 of 15 planted violations. No run had the peak load | 14, mostly from reading the code. Three losses came from the fix for absent voters |
+| Clients | 39 runs against a model, with 13 million entries, and no violation | 10, among them a retried debit that executed twice |
+| Operator's tools | 110 random sequences of runbook steps with 3.8 million writes, and a roll forward, back and forward from 0.4.0 | 17, among them the loss of a whole ledger by one disk failure during a takeover |
+| The fixes of those finds | Small clusters, one at a time | 21, of which 11 were caused by a fix |

@@ -20,8 +20,13 @@ An audit of the changes between 0.3.0 and 0.4.0 listed 22 weakened tests. This r
 | A holder of a lost write in a later view; a rolled-back founder; the unpaced burst | New scenarios. The burst's backlog is 141 commands, which fill the write buffer, so its setup waits for 135 | Pass |
 | `complete-before-catching-up` | Both forms exist, and an invariant forbids a confirmed disk during a recovery | Seed 5 catches the first form |
 
-Not restored yet: readiness and one leadership transfer under a fixed load; zone relays in the million outstanding commands; the default format in
-`test_restore_precedence.py`.
+Not restored yet: the default format in `test_restore_precedence.py`. With it, the three tests never reached their setup within 80 s; probably
+no reference segment ends after so few writes.
+
+A model that wrote none of these changes read them. It found the exemption for lost entries too wide, so an `ERR` now passes only if no member can
+read that position, and lost entries count as repaired only after such a loss. Still less strict than before: the final read retries
+`OVERLOADED`; a disk whose token file has a flipped bit may enter unconfirmed; a damaged voter counts among the f that are down at a planned
+reboot; and an accepted loss from disks that all lack the versions may lose them.
 
 ## Whether the seeds find the bugs of lineage
 

@@ -121,8 +121,15 @@ bool Cluster::is_error_expected(const Attempt& attempt) const {
            (has_lost_versions_ || options_.versions.execution < kLedgerExecutionVersion);
   check::RespReader reader(attempt.command);
   reader.read_array_header();
-  return reader.read_bulk_string() == "LOG.READ" &&
-         std::stoull(Bytes(reader.read_bulk_string())) <= last_losable_position_.value;
+  if (reader.read_bulk_string() != "LOG.READ") return false;
+  const Position from{std::stoull(Bytes(reader.read_bulk_string()))};
+  return from <= environment_.last_losable_position &&
+         std::ranges::all_of(replicas_, [&](const ReplicaHost& replica) {
+           if (!replica.get_node() || !is_member(replica) || has_unrelated_log(replica))
+             return true;
+           const auto page = replica.get_node()->get_history().read({.from = from, .max_count = 1});
+           return !page || page->entry_count == 0;
+         });
 }
 
 void Cluster::erase_replies_after(MonotonicTime time) {
@@ -231,14 +238,12 @@ bool Cluster::is_converged() {
             : status.state == ReplicaState::kLearning && status.reason.empty() &&
                   replica.get_node()->get_replica().get_stored_log_id() == expected.lineage.id;
     if (!has_role) return false;
-    const History& history = replica.get_node()->get_history();
     return status.commit_point == expected.last_index &&
            status.executed_index == expected.last_index &&
            replica.get_node()->get_application().get_commit_position() ==
                leader->get_node()->get_application().get_commit_position() &&
            replica.get_membership().versions == leader->get_membership().versions &&
-           history.get_missing_count() ==
-               (last_losable_position_ > Position{} ? history.get_lost_count() : 0);
+           replica.has_whole_history();
   };
   return std::ranges::all_of(replicas_, has_converged) &&
          std::ranges::all_of(proxies_, [&](const ProxyHost& proxy) {
@@ -281,7 +286,7 @@ Bytes Cluster::read_log(Position start, bool includes_times) {
 }
 
 Position Cluster::find_last_lost_position() {
-  Position position = last_losable_position_;
+  Position position = environment_.last_losable_position;
   while (position > Position{} && !find_leader()->get_node()->get_history().is_lost(position))
     position = position - 1;
   return position;

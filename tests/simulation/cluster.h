@@ -64,7 +64,7 @@ class Cluster {
   // If the first is among them, the log may have entries that no attempt accounts for.
   void exclude_attempts(size_t first_index, size_t end_index);
   // For an accepted loss from a disk with a history gap: entries through `position` may be lost.
-  void allow_lost_entries(Position position) { last_losable_position_ = position; }
+  void allow_lost_entries(Position position) { environment_.last_losable_position = position; }
   // Whether the ERR in `attempt` is due to such an entry, or to an upgrade that is not finalized.
   bool is_error_expected(const Attempt& attempt) const;
   // For a loss of the writes after `time`: the later replies become unknown outcomes.
@@ -116,7 +116,6 @@ class Cluster {
   std::set<LogId> served_log_ids_;
   std::set<LogId> unrelated_log_ids_;
   HostMask forked_replicas_ = 0;
-  Position last_losable_position_;
   bool has_lost_versions_ = false;  // No voter had them at an accepted loss.
   uint64_t connection_count_ = 0;
 };

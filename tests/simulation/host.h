@@ -33,6 +33,7 @@ struct HostEnvironment {
   uint64_t epoch = 0;         // Of the newest loss that the operator has accepted.
   Versions highest_versions;  // Of all proposed and published memberships.
   bool checks_execution_version = false;
+  Position last_losable_position;  // See Cluster::allow_lost_entries().
 };
 
 // A machine with one process: its clocks, its event loop and its end of the network. None of its

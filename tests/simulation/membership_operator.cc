@@ -181,9 +181,7 @@ bool MembershipOperator::is_settled() {
   const Membership& current = cluster_.get_membership();
   return std::ranges::all_of(current.voters, [&](const Member& voter) {
     ReplicaHost& host = cluster_.get_replica(voter.slot);
-    return has_served_in(host, current) && !host.may_be_incomplete() &&
-           host.get_node()->get_history().get_missing_count() ==
-               host.get_node()->get_history().get_lost_count();
+    return has_served_in(host, current) && !host.may_be_incomplete() && host.has_whole_history();
   });
 }
 

@@ -470,10 +470,15 @@ bool ReplicaHost::is_still_damaged(const DamagedFile& file) {
          (!is_log || (options_.history.allows_references() && !verify_stored_history()));
 }
 
+bool ReplicaHost::has_whole_history() const {
+  const History& history = node_->get_history();
+  return history.get_missing_count() ==
+         (environment_.last_losable_position > Position{} ? history.get_lost_count() : 0);
+}
+
 bool ReplicaHost::may_be_incomplete() {
   if (has_unrepaired_loss_ && has_caught_up() &&
-      node_->get_application().describe_damage().empty() &&
-      node_->get_history().get_missing_count() == node_->get_history().get_lost_count() &&
+      node_->get_application().describe_damage().empty() && has_whole_history() &&
       node_->get_wal().get_flushed_sequence() >= recovery_end_sequence_) {
     std::erase_if(damaged_files_, [this](const auto& file) { return !is_still_damaged(file); });
     has_unrepaired_loss_ = !damaged_files_.empty();

@@ -84,6 +84,8 @@ class ReplicaHost final : public Host {
   void record_loss();
   // True from a fault that may have destroyed stored data until the replica has repaired all of it.
   bool may_be_incomplete();
+  // For a running process. Only an accepted loss beside a gap excuses lost entries.
+  bool has_whole_history() const;
   // As of the last poll. A state transfer can leave a gap without any fault of this replica.
   bool has_history_gap() const { return has_history_gap_; }
   // The number of faults that may have destroyed stored data.
