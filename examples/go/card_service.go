@@ -109,6 +109,9 @@ func buildRefund(client *Client, fields []string) ([]string, error) {
 	earlierReply, err := redis.Values(client.RunCommand([]string{"REQUEST.GET", id}))
 	if err == nil && (string(earlierReply[1].([]byte)) == "limit_exceeded" || lacksCounter) {
 		limits, err = readLoggedLimits(client, earlierReply[0].(int64))
+		if err != nil && strings.Contains(err.Error(), "TRIMMED") {
+			return []string{"REQUEST.GET", id}, nil // Only the reply remains.
+		}
 	}
 	if err != nil && err != redis.ErrNil {
 		return nil, err

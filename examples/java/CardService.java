@@ -118,7 +118,14 @@ final class CardService {
     List<?> earlierReply = runCommand(List.of("REQUEST.GET", id));
     if (earlierReply != null
         && (formatValue(earlierReply.get(1)).equals("limit_exceeded") || lacksCounter)) {
-      limits = readLoggedLimits(formatValue(earlierReply.get(0)));
+      try {
+        limits = readLoggedLimits(formatValue(earlierReply.get(0)));
+      } catch (RuntimeException error) {
+        if (!String.valueOf(error.getMessage()).contains("TRIMMED")) {
+          throw error;
+        }
+        return List.of("REQUEST.GET", id); // Only the reply remains.
+      }
     }
     List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id,
         "INCREMENT", "refunds:" + captureId, "0", amount, limits.get(0)));

@@ -62,9 +62,15 @@ async function buildRefund(id, captureId, capturedAmount, customer, merchant, am
   // A refund that preceded its capture or the close of that had other limits. With those, a
   // redelivery gets its reply, and any other event with this ID still gets IDCONFLICT.
   const earlierReply = await runCommand('REQUEST.GET', id);
-  const [limit, feeLimit] = earlierReply && (earlierReply[1] === 'limit_exceeded' || lacksCounter)
-    ? await readLoggedLimits(earlierReply[0])
-    : [statedAmount < paidAmount ? statedAmount : paidAmount, paidFee];
+  let [limit, feeLimit] = [statedAmount < paidAmount ? statedAmount : paidAmount, paidFee];
+  if (earlierReply && (earlierReply[1] === 'limit_exceeded' || lacksCounter)) {
+    try {
+      [limit, feeLimit] = await readLoggedLimits(earlierReply[0]);
+    } catch (error) {
+      if (!error.message.includes('TRIMMED')) throw error;
+      return ['REQUEST.GET', id]; // Only the reply remains.
+    }
+  }
   return ['LEDGER.TRANSACTION', id, 'INCREMENT', `refunds:${captureId}`, 0, amount, limit,
     ...buildFeeOperations(fee, ['INCREMENT', `rebates:${captureId}`, 0, fee, feeLimit,
       'TRANSFER', 'fees', merchant, fee]),

@@ -2,7 +2,7 @@
 
 import sys
 
-from cidrel_client import CidrelClient
+from cidrel_client import CidrelClient, RefusedCommandError
 
 DAY_SECONDS = 86400
 HOLD_SECONDS = 7 * DAY_SECONDS
@@ -53,7 +53,12 @@ def build_refund(client: CidrelClient, event_id: bytes, capture_id: bytes, captu
     # redelivery gets its reply, and any other event with this ID still gets IDCONFLICT.
     earlier_reply = client.run_command("REQUEST.GET", event_id)
     if earlier_reply and (earlier_reply[1] == b"limit_exceeded" or lacks_counter):
-        limit, paid_fee = read_logged_limits(client, earlier_reply[0])
+        try:
+            limit, paid_fee = read_logged_limits(client, earlier_reply[0])
+        except RefusedCommandError as error:
+            if "TRIMMED" not in str(error):
+                raise
+            return ["REQUEST.GET", event_id]  # Only the reply remains.
     return ["LEDGER.TRANSACTION", event_id,
             "INCREMENT", b"refunds:" + capture_id, 0, amount, limit,
             *build_fee_operations(fee, ["INCREMENT", b"rebates:" + capture_id, 0, fee, paid_fee,

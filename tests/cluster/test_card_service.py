@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import REPOSITORY, run_command, wait_until
 from test_client_examples import create_environment
+from test_lost_hold_ids import trim_history
+from test_salvage import SHORT_HISTORY, SMALL_CHECKPOINTS
 
 pytestmark = pytest.mark.release_only
 
@@ -252,6 +254,14 @@ def test_refund_with_the_id_of_another_event_is_refused(service_commands, start_
     for event_id in b"deposit", b"hold", b"early":
         event = b"refund %s absent 50 alice shop 20 1\n" % event_id
         assert deliver_events(cluster, service_commands[0], event) == (1, [])
+
+
+def test_redelivered_refund_gets_its_reply_after_a_trim(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1, SHORT_HISTORY, SMALL_CHECKPOINTS)
+    exchanges = [("refund early absent 50 alice shop 10 1", "limit_exceeded 1")]
+    replies = deliver_exchanges(cluster, service_commands[0], exchanges)
+    trim_history(cluster, 1)
+    assert deliver_exchanges(cluster, service_commands[0], exchanges) == replies
 
 
 def test_capture_whose_refunds_cannot_be_counted_has_no_effect(service_commands, start_cluster):
