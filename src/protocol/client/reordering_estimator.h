@@ -18,16 +18,22 @@ class ReorderingEstimator {
       maximum_ = 0ns;
       generation_end_time_ = now + kGenerationLength;
     }
-    maximum_ = std::max(maximum_, std::min(extent, 2 * get_window(now) + kMaxGrowthPerSample));
+    maximum_ = std::max(maximum_, std::min(extent, 2 * get_extent(now) + kMaxGrowthPerSample));
   }
 
-  // Only the answer to a message that was sent this much later shows a loss.
-  Duration get_window(MonotonicTime now) const {
+  // Only the answer to a message that was sent this much later shows a loss. Jitter also lengthens
+  // the usual `round_trip`. Rare spikes do not, and a resend is faster than the wait for them.
+  Duration get_window(MonotonicTime now, Duration round_trip) const {
+    return std::min(get_extent(now), kMaxRoundTripCount * round_trip);
+  }
+
+ private:
+  Duration get_extent(MonotonicTime now) const {
     if (now >= generation_end_time_ + kGenerationLength) return 0ns;
     return std::min(std::max(maximum_, previous_maximum_), kMaxWindow);
   }
 
- private:
+  static constexpr int kMaxRoundTripCount = 3;
   static constexpr Duration kGenerationLength = 1s;
   // A single stray datagram must not delay the resends of a fast path for long.
   static constexpr Duration kMaxGrowthPerSample = 1ms;

@@ -65,7 +65,7 @@ SubmitLoad Submitter::get_load() const {
           monitor_.get_queueing_delay(grouping_replica_.value_or(get_leader())),
           last_submit_time_,
           monitor_.get_min_round_trip(get_leader()),
-          reordering_.get_window(now_.monotonic)};
+          reordering_.get_window(now_.monotonic, get_round_trip())};
 }
 
 uint64_t Submitter::submit(ClockReading now, ByteView payload, ReadReplySize read_replies) {
@@ -438,7 +438,8 @@ void Submitter::choose_routes() {
 
 bool Submitter::is_batch_lost(uint64_t sequence, const PendingBatch& batch) const {
   const Answer& answer = answers_[batch.zone_relay.value_or(get_leader())];
-  return batch.send_time + reordering_.get_window(now_.monotonic) < answer.send_time &&
+  return batch.send_time + reordering_.get_window(now_.monotonic, get_round_trip()) <
+             answer.send_time &&
          sequence < answer.first_buffered_sequence;
 }
 

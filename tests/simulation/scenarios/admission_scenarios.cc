@@ -180,6 +180,22 @@ TEST_P(AdmissionScenario, JitterGetsNoMultiplexedConnectionsRefused) {
   EXPECT_EQ(count_errors_after_change([&] { get_network().set_conditions({.jitter = 20ms}); }), 0);
 }
 
+// A resend is much faster than the wait for a message that is so late.
+TEST_P(AdmissionScenario, RareDelaySpikesDoNotPostponeResends) {
+  start_cluster();
+  get_network().add_rule({.sources = get_proxy_mask(0),
+                          .action = LinkRule::Action::kDelay,
+                          .probability = 0.05,
+                          .delay = 300ms,
+                          .is_bidirectional = true});
+  Clients clients = connect_clients(1);
+  run_light_load(clients, 3s);
+  ASSERT_EQ(collect_replies(clients).error_count, 0);
+  const MonotonicTime start_time = world_.get_time();
+  commit_credits(0, "alice", 200);
+  EXPECT_LT(world_.get_time() - start_time, 500ms);
+}
+
 TEST_P(AdmissionScenario, DatagramLossGetsNoMultiplexedConnectionsRefused) {
   const auto add_loss = [&] {
     get_network().set_conditions({.delay = 10ms});
