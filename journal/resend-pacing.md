@@ -16,6 +16,8 @@ The changes within a row were measured only together.
   seconds. The echo of a later heartbeat shows that an answer has left a FIFO queue, and release 0.4.0 already sends it.
 - **The window counts only repeated losses,** one key for each, and gains a key for each arrival. Halving it would have undone the
   catch-up at 20% random loss. A window that follows the delay was not built, since a path that has become longer looks like a queue.
+  It first counted from the second loss. A tester (a model) showed that a pipeline at 20% loss then took 5.7 s instead of 1.7 s.
+  Counting from the fourth gave 2.9 s, and from the sixth 1.6 s, in one run each. A shared link of 10 Mbit/s pays 13 s instead of 10 s.
 - **Heartbeats** took 1.7 Mbit/s of a follower's link under load, and about 5 Mbit/s in a view change.
 - **Large results** count in the proxy's window with their declared bound. Their resends do not back off, and are paced at 100 MB/s.
   Without that pace, the leader sent 500 MB/s into a queue of 16 KB.

@@ -22,6 +22,8 @@ constexpr Duration kMaxReorderingDelay = 200ms;
 constexpr Duration kEchoCheckInterval = 4ms;
 // A smaller answer arrives whole or not at all, so a full queue wastes none of the link's time.
 constexpr size_t kMaxUnfragmentedBytes = 1200;
+// At 20% random loss, 99 of 100 payloads of 128 KiB arrive within this many repeats.
+constexpr uint32_t kMaxRandomLossRepeats = 5;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 constexpr size_t kMaxProbedKeys = 4;
 constexpr uint32_t kMaxAttemptsAtOtherHolder = 4;
@@ -221,7 +223,7 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     if (slot.timer.get_due_time() <= now && now < postponed_time) slot.timer.reset(postponed_time);
     const bool is_due = slot.timer.get_due_time() <= now ||
                         (slot.request_number > progress.request_number && !is_queued);
-    if (is_due && slot.repeat_count > 0 && !is_queued && remaining_count > 0 &&
+    if (is_due && slot.repeat_count >= kMaxRandomLossRepeats && !is_queued && remaining_count > 0 &&
         mean_payload_bytes_ > kMaxUnfragmentedBytes) {
       congestion_window_ = std::max<size_t>(std::min(congestion_window_, count) - 1, 1);
       if (number > window[congestion_window_ - 1]) break;

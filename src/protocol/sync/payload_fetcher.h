@@ -86,8 +86,8 @@ class PayloadFetcher {
   uint64_t held_bytes_ = 0;
   uint64_t mean_payload_bytes_ = 1024;
   uint64_t fetched_count_ = 0;
-  // In keys. Each arrival adds one, and each answer that is lost again takes one away, so random
-  // loss leaves it large, and a full queue does not.
+  // In keys. Each arrival adds one, and each loss after kMaxRandomLossRepeats takes one away. So
+  // random loss leaves it large, and a full queue does not.
   size_t congestion_window_ = SIZE_MAX / 2;
   FetchWindow fetch_window_;
   MonotonicTime next_sweep_time_;

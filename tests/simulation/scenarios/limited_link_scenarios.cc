@@ -73,6 +73,23 @@ TEST_P(LimitedLinkScenario, PayloadFetchesLetTheQueueOfASlowLinkDrain) {
   EXPECT_EQ(count_small_write_errors(), 0);
 }
 
+// Each payload needs about three attempts, and no queue is full.
+TEST_P(LimitedLinkScenario, RandomLossDoesNotSerializePayloadFetches) {
+  options_.replica.protocol.slow_leader_timeout = 0s;
+  start_cluster();
+  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(2));
+  Clients clients = connect_clients(1);
+  send_appends(clients, kLargestPayloadBytes, 100);
+  ASSERT_EQ(collect_replies(clients).error_count, 0);
+  get_network().add_rule(
+      {.destinations = get_replica_mask(2), .action = LinkRule::Action::kDelay, .delay = 50ms});
+  limit_link(kAllHosts, get_replica_mask(2), {.loss_probability = 0.2});
+  get_network().remove_rule(isolation);
+  const LogIndex last_index = get_replica(0).get_status().last_index;
+  wait_until(
+      "the fetch", [&] { return get_replica(2).get_status().sync_point >= last_index; }, 18s);
+}
+
 // The burst fills a queue of 5 s, which starts a view change.
 TEST_P(LimitedLinkScenario, HeartbeatsLetTheQueueOfASlowLinkDrain) {
   options_.replica_count = 5;
