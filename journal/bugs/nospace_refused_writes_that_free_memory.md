@@ -9,4 +9,6 @@
   own. The kind of a batch is in the log as before, so execution and replay are unchanged.
 - **Cost:** While memory is exhausted, a replica sends one more datagram with each reply, and a proxy of 0.4.0 drops it.
   A declined release still stores its request ID, which the remaining margin bounds.
+- **Later find:** Each read ended a normal batch, so captures between reads took one commit each. Reads now join either
+  kind. A pipeline that alternates the two kinds of writes still takes one commit a pair.
 - **Test:** `OnlyWritesThatFreeMemoryPassItsExhaustion`, `ShrinkingWritesNeedTheDiskAndHalfOfTheMemorysReserve`.

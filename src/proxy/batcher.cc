@@ -193,8 +193,9 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   separates_shrinking_writes_ = !submitter.has_space() && submitter.accepts_shrinking_writes(now_);
   const RequestQueue& first_queue = connections.front().queued_requests;
   const bool has_space =
-      submitter.has_space() || (separates_shrinking_writes_ && !first_queue.empty() &&
-                                first_queue.front().spec->frees_memory);
+      submitter.has_space() ||
+      (separates_shrinking_writes_ && !first_queue.empty() &&
+       (first_queue.front().spec->frees_memory || !first_queue.front().spec->is_write()));
   header_ = {.kind = has_space ? BatchKind::kNormal : BatchKind::kLookupOnly,
              .known_position = submitter.get_known_position(),
              .wall_time_us = now.local.time_since_epoch() / 1us};
@@ -378,7 +379,7 @@ void Batcher::unindex_request(Request& request) {
 }
 
 bool Batcher::has_capacity_for(const Request& request) const {
-  if (separates_shrinking_writes_ &&
+  if (separates_shrinking_writes_ && request.spec->is_write() &&
       request.spec->frees_memory != (header_.kind == BatchKind::kNormal)) [[unlikely]] {
     return false;
   }

@@ -165,7 +165,8 @@ class Batcher : private CommitListener {
   uint64_t last_stream_id_;
   BatchAttributes attributes_;
   const BatchBuilder empty_batch_;
-  // Memory is exhausted, so a normal batch has only the writes that free it, and no other has one.
+  // Memory is exhausted, so the writes that free it go into normal batches, and no other write
+  // does.
   bool separates_shrinking_writes_ = false;
   BatchHeader header_;  // Of the batch being built.
   BatchTrailer trailer_;

@@ -194,6 +194,26 @@ TEST_F(BatchingTest, OnlyWritesThatFreeMemoryPassItsExhaustion) {
   EXPECT_THAT(send_pipeline(/*lacks_only_memory=*/false), testing::IsEmpty());
 }
 
+TEST_F(BatchingTest, ReadsShareTheBatchOfWritesThatFreeMemory) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    get_application(index).is_space_available = false;
+    get_application(index).lacks_only_memory = true;
+  }
+  scheduler_.run_for(2s);
+  for (int number = 0; number < 20; ++number) {
+    send_command(id, {"LEDGER.BALANCE", "account"});
+    send_command(id, {"LEDGER.RELEASE", std::to_string(number), "hold"});
+  }
+  scheduler_.run_for(1s);
+  size_t command_count = 0;
+  for (const auto& batch : get_application().batches) {
+    if (batch.header.kind == BatchKind::kNormal) command_count += batch.commands.size();
+  }
+  EXPECT_EQ(command_count, 40);
+}
+
 TEST_F(BatchingTest, VoidBatchYieldsTimeoutAndIsNotResubmitted) {
   start_proxy();
   const ConnectionId id = connect_client();
