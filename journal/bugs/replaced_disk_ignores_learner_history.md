@@ -9,5 +9,5 @@
 - **Later finds:** A state transfer, or a learner whose history was empty for the moment, ended the wait; neither does now.
   The waiting replica also reported `first_position` 1, and its backups failed. It now answers for a gap at its start as
   its peers do, with their limit, so that a replica which reads that answer waits too.
-- **Cost:** Entries that were `TRIMMED` can become readable. A gap after its first segment gives `TIMEOUT` meanwhile.
+- **Cost:** Meanwhile its backups begin after the gap, and it answers a proxy's read there with `TIMEOUT`, not `TRIMMED`.
 - **Test:** `UnlimitedLearnerTest`.

@@ -587,8 +587,10 @@ class OpenHistory final : public History {
       if (archived->is_trimmed && !is_trimmed) return make_missing_error(request, page.get_error());
       return archived;
     }
-    // With the peers' limit in the page, its readers wait for the other members too.
-    if (const Position end = repair_.get_deferred_trim_end(); request.from < end) {
+    // With the peers' limit in the page, its readers wait for the other members too. A proxy, which
+    // cannot wait, must not tell its client that the entry is trimmed.
+    if (const Position end = repair_.get_deferred_trim_end();
+        request.can_wait && request.from < end) {
       return HistoryPage{.is_trimmed = true,
                          .oldest_position = end,
                          .dropped_position = end - 1,

@@ -588,6 +588,7 @@ TEST_F(UnlimitedLearnerTest, WaitingReplicaReportsTheTrimOfItsVoter) {
   const Position first_position{get_first_local_position(1)};
   EXPECT_EQ(replicas[0].history->get_oldest_position(), first_position);
   ASSERT_NO_FATAL_FAILURE(expect_trimmed_before(0, {1}, first_position));
+  EXPECT_FALSE(replicas[0].history->read({.from = {1}, .max_count = 1, .can_wait = false}));
   // With its own limit of 0, its peers would not wait for the learner.
   EXPECT_EQ(get_source(0)({Position{1}, 1})->retention_bytes, kLimitBytes);
   ASSERT_TRUE(open_replica(2) && commit_through(2, 2000) && wait_for_repair(0));
