@@ -11,5 +11,6 @@
 - **Rejected:** Verifying the log through the source's stored pages. It fails once the source has released them.
 - **Cost:** A replaced log is discarded only after a download, and needs a source with an intact checkpoint.
 - **Limit:** The source must still answer once between the discard and the publication, usually within a second. A disk
-  without room for both checkpoints discards first.
+  without room for both checkpoints and two reserves discards first. A tester found that the staged files otherwise took
+  the space of `abandoned/`, which can still happen if the abandoned writes and the history's copy exceed those reserves.
 - **Test:** `LaggingReplicaKeepsItsStateUntilItHasTheSourcesCheckpoint`.

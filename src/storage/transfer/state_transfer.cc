@@ -36,6 +36,17 @@ Status check_disk_space(CheckpointStore& store, uint64_t missing_bytes, uint64_t
       ENOSPC};
 }
 
+// The discard that follows needs space for the history and the abandoned writes.
+Status check_staging_space(CheckpointStore& store, const DownloadPlan& plan,
+                           uint64_t margin_bytes) {
+  uint64_t missing_bytes = 0;
+  for (const StagedFile& file : plan.missing_files) missing_bytes += file.digest.size;
+  const Result<DiskSpace> space = store.get_file_system().get_space(store.get_directory());
+  if (!space || space->available_bytes >= missing_bytes + margin_bytes) return {};
+  return make_system_error(ENOSPC, "staging {} bytes would leave less than {} bytes", missing_bytes,
+                           margin_bytes);
+}
+
 }  // namespace
 
 StateTransfer::StateTransfer(DownloadEnvironment environment, History& history,
@@ -158,14 +169,18 @@ void StateTransfer::start_round() {
   submit(
       workers_.front(),
       [this, request = *request_, downloaded_index = downloaded_index_,
-       local_position = history_.get_last_position(),
+       staging_margin_bytes = 4 * min_free_bytes_, local_position = history_.get_last_position(),
        unverified_position = is_prefix_compared_
                                  ? Position{}
                                  : history_.get_last_position()]() -> Result<DownloadPlan> {
         CIDREL_ASSIGN_OR_RETURN(auto choice, selector_.pin_checkpoint(request, downloaded_index));
         if (request.only_stages_files) {
-          return plan_download(environment_, choice.source, std::move(choice.manifest),
-                               request.damaged_names);
+          CIDREL_ASSIGN_OR_RETURN(DownloadPlan plan,
+                                  plan_download(environment_, choice.source,
+                                                std::move(choice.manifest), request.damaged_names));
+          CIDREL_RETURN_IF_ERROR(
+              check_staging_space(environment_.store, plan, staging_margin_bytes));
+          return plan;
         }
         if (choice.source >= kFirstSlotIndex) {
           const Status status = compare_member_state(environment_, choice.source, choice.manifest);

@@ -213,6 +213,20 @@ TEST_F(StateTransferTest, CheckpointThatDoesNotFitLeavesHalfOfTheReserve) {
   EXPECT_TRUE(transfer_state());
 }
 
+TEST_F(StateTransferTest, ReplacementIsNotStagedUnlessItLeavesTwoReserves) {
+  const uint64_t checkpoint_bytes = get_checkpoint_bytes(1);
+  local.options.storage.disk_reserve_bytes = checkpoint_bytes;
+  ASSERT_TRUE(local.open_storage());
+  const uint64_t used_bytes = local.file_system.get_used_bytes();
+  local.file_system.set_capacity(used_bytes + checkpoint_bytes * 5 / 2);
+  run_for(50ms);
+  local.storage->stage_replacement(LogIndex{1}, {1});
+  local.storage->prepare_discard();
+  run_for(1s);
+  EXPECT_TRUE(local.storage->prepare_discard());
+  EXPECT_LT(local.file_system.get_used_bytes(), used_bytes + checkpoint_bytes / 2);
+}
+
 TEST_F(StateTransferTest, RemovesStagedFilesOnceLogReplayHasOvertakenIt) {
   limit_transfer_rate();
   disconnect_peer(2);
