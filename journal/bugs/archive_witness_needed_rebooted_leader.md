@@ -8,3 +8,4 @@
   that rejoins a serving majority of confirmed disks drops the comparison.
 - **Cost:** In those cases a leader withholds results until the archive answers, for at most 1 s. An idle thread on each replica with an archive.
 - **Test:** `CommitWitnessScenario.*Archive*`. `LateArchive...` passed before too; it guards the dropped comparison.
+- **Left at first:** After an outage of the archive, a successor served for up to 1 s until its next retry. CI showed that once; it now reads at once.

@@ -6,4 +6,7 @@
 - **Fix:** It takes a new incarnation, which the f answering peers record. Any later registration or recovery asks one of them.
 - **Cost:** One more round trip and two flushes before the confirmation.
 - **Test:** `DiskThatTheOperatorConfirmsTakesANewIncarnation`.
+- **Regressions:** A tester found two. The command waited for a peer with a shutdown record, which records no incarnation, so a restarting peer is
+  not awaited (`ConfirmationDoesNotWaitForAPeerWithAShutdownRecord`). And the new incarnation voided the disk's name in a pending seal
+  (`VoterThatIsConfirmedWhileItsSealIsPendingKeepsItsDisk`).
 - **Not changed:** A disk with a shutdown record takes none. `reboots.pml` still models a confirmation without a new incarnation.

@@ -9,7 +9,6 @@
 #include "config/member_config.h"
 #include "node/fault_injector.h"
 #include "node/membership_discovery.h"
-#include "protocol/membership/generation_entry.h"
 #include "protocol/membership/membership_change.h"
 #include "protocol/membership/membership_relation.h"
 #include "replica/replica_status_json.h"
@@ -208,7 +207,6 @@ std::vector<Member> MembershipClient::collect_tokens(Membership& next) const {
     Member& voter = next.voters[index];
     if (!answers[index]) {
       fmt::print(stderr, "{}: {}\n", voter.name, answers[index].get_error().message);
-      mark_voter_absent(voter);
       continue;
     }
     voter.tokens = {answers[index]->value("disk_id", uint64_t{0}),
@@ -246,7 +244,7 @@ Status MembershipClient::commit_change(Membership next, bool allows_absent_voter
   const bool keeps_voters = next.list_voter_slots() == membership_.list_voter_slots();
   const size_t max_absent_count =
       allows_absent_voters || keeps_voters ? voters.size() - (next.voters.size() / 2 + 1) : 0;
-  CIDREL_RETURN_IF_ERROR(propose_until_committed(next));
+  CIDREL_RETURN_IF_ERROR(propose_until_committed(next, voters));
   if (const Status status = wait_until_ready(voters, max_absent_count); !status) {
     return make_error("the change has committed as generation {}, but not all voters serve: {}",
                       next.get_generation(), status.get_error().message);
@@ -271,7 +269,11 @@ Status MembershipClient::add_learner(const NodeConfig& replica) {
 }
 
 // A view change may drop the seal. A leader refuses it while its log has one.
-Status MembershipClient::propose_until_committed(const Membership& next) {
+Status MembershipClient::propose_until_committed(const Membership& next,
+                                                 const std::vector<Member>& answering_voters) {
+  // A leader of release 0.4.0 ignores the field, and seals the absent voters' previous tokens.
+  nlohmann::json request = make_membership_request(next);
+  request["answering_voters"] = list_member_names(answering_voters);
   const MonotonicTime deadline = read_monotonic_time() + kSealTimeout;
   const std::vector<Member> voters = membership_.voters;
   std::string failure = "no reachable voter is the leader";
@@ -292,7 +294,7 @@ Status MembershipClient::propose_until_committed(const Membership& next) {
       }
       if (statuses[index].value("role", "") != "leader") continue;
       const auto answer = client_->call(find_member_config(config_, voters[index]), "propose_seal",
-                                        make_membership_request(next), kActionStatusTimeout);
+                                        request, kActionStatusTimeout);
       failure = answer ? "a majority has yet to store it" : answer.get_error().message;
     }
   }

@@ -45,7 +45,8 @@ class MembershipClient {
   void update_addresses(Membership& membership) const;
   // Returns the voters of `next` that have answered.
   std::vector<Member> collect_tokens(Membership& next) const;
-  Status propose_until_committed(const Membership& next);
+  Status propose_until_committed(const Membership& next,
+                                 const std::vector<Member>& answering_voters);
 
   Config config_;
   std::unique_ptr<AdminClient> client_;

@@ -36,8 +36,10 @@ ArchiveWitness::~ArchiveWitness() = default;
 
 void ArchiveWitness::handle_request(ArchiveRequest request) {
   if (request == ArchiveRequest::kNone) return;
-  // A new read would suspend the evidence against the log.
-  needs_new_entry_ |= !is_enabled_ || (entry_ && evidence_.unmatched_position == Position());
+  // A new read would suspend the evidence against the log. After an outage, it must not wait for
+  // the next retry, since this replica may lead before that.
+  needs_new_entry_ |=
+      !is_enabled_ || (entry_ ? evidence_.unmatched_position == Position() : !is_busy_);
   is_enabled_ = request == ArchiveRequest::kCompare;
 }
 

@@ -148,8 +148,14 @@ EntryTokens GenerationManager::find_inheritable_tokens(const Membership& next) c
     };
     evidence = {holds_token(&EntryTokens::disk_id), holds_token(&EntryTokens::boot_id)};
   }
-  if (!evidence.is_disk_continuous || !is_disk_named(membership_, name, evidence.incarnation, next))
-    return {};
+  if (!evidence.is_disk_continuous) return {};
+  if (!is_disk_named(membership_, name, evidence.incarnation, next)) {
+    // It may have rebooted while the seal was pending. Its registration will void a named original.
+    if (evidence.incarnation == 0 ||
+        !is_disk_named(membership_, name, evidence.incarnation - 1, next))
+      return {};
+    evidence.is_confirmed = false;
+  }
   // A ShutdownRecord confirms a disk without any leader's log, and an entry revokes no record.
   evidence.is_confirmed &= !token_files_.has_rebooted_with_record();
   CIDREL_PROBE("membership.tokens_inherited");

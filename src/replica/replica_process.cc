@@ -17,6 +17,7 @@
 #include "node/membership_discovery.h"
 #include "node/node_runtime.h"
 #include "os/entropy.h"
+#include "protocol/membership/generation_entry.h"
 #include "replica/bootstrap_record.h"
 #include "replica/directory_membership.h"
 #include "replica/disk_wait_reporter.h"
@@ -304,6 +305,10 @@ class ReplicaService final : public NodeService {
 
   Result<json> propose_seal(const json& request) {
     CIDREL_ASSIGN_OR_RETURN(Membership next, parse_membership_request(request));
+    const auto answering_names = request.value("answering_voters", list_member_names(next.voters));
+    for (Member& voter : next.voters) {
+      if (std::ranges::count(answering_names, voter.name) == 0) mark_voter_absent(voter);
+    }
     CIDREL_RETURN_IF_ERROR(
         node_.get_generations().propose_seal(runtime_.read_clock(), std::move(next)));
     return json::object();

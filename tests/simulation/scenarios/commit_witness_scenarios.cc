@@ -123,6 +123,24 @@ TEST_P(CommitWitnessScenario, LateArchiveStopsAVoterThatJoinedTheServingMajority
   expect_service_to_stop();
 }
 
+TEST_P(CommitWitnessScenario, SuccessorServesNothingBeforeItsNextReadOfALateArchive) {
+  options_.has_archive = true;
+  start_and_take_snapshots();
+  commit_archived_debit();
+  roll_back_disks({0, 1, 2});
+  cluster_->set_archive_mounted(kAllReplicas, false);
+  start_replicas({0, 1, 2});
+  const ReplicaHost& leader = wait_for_leader_after(View{});
+  world_.run_for(2s);
+  cluster_->set_archive_mounted(leader.get_host_mask(), true);
+  wait_until("the leader to find the rollback",
+             [&] { return leader.get_status().state == ReplicaState::kRecovering; });
+  // The others have retried at about the same time, and in vain.
+  cluster_->set_archive_mounted(kAllReplicas, true);
+  EXPECT_NE(call_command(1, {"LEDGER.DEBIT", "early", "bob", "40"}).status, "ok");
+  expect_service_to_stop();
+}
+
 TEST_P(CommitWitnessScenario, ProxyOfALaterGenerationStopsRolledBackVoters) {
   roll_back_before_member_change();
   cluster_->start_all();

@@ -142,6 +142,40 @@ TEST_P(EntryTokenScenario, DiskThatTheOperatorConfirmsTakesANewIncarnation) {
   EXPECT_EQ(get_replica(1).read_stored_metadata().incarnations.values[2], 1u);
 }
 
+TEST_P(EntryTokenScenario, VoterThatIsConfirmedWhileItsSealIsPendingKeepsItsDisk) {
+  start_three_voters(0);
+  get_replica(2).lose_power();
+  const RuleId rule = get_network().add_rule({.types = kMessageTypes<SyncAck>});
+  const Membership next = plan_same_voters();
+  ASSERT_TRUE(operator_->propose_change(next));
+  world_.run_for(5ms);
+  get_replica(1).crash();
+  get_network().remove_rule(rule);
+  get_replica(2).start();
+  expect_wait_and_confirm_disks();
+  wait_until("the entry", [&] { return get_generation_of(2) == next.get_generation(); });
+  world_.run_for(1s);
+  EXPECT_NE(get_replica(2).get_status().disk_state, DiskState::kIncomplete);
+}
+
+TEST_P(EntryTokenScenario, ConfirmationDoesNotWaitForAPeerWithAShutdownRecord) {
+  options_.replica_count = 5;
+  start_cluster();
+  for (const HostIndex host : {3, 4}) get_replica(host).crash();
+  world_.run_for(3 * kPeerTimeout);
+  get_replica(1).stop_cleanly();
+  world_.run_for(3 * kPeerTimeout);
+  // Replica 1 keeps its record, since neither of its named peers returns.
+  for (const HostIndex host : {0, 2}) get_replica(host).crash();
+  get_replica(3).lose_power();
+  for (const HostIndex host : {1, 3, 4}) get_replica(host).start();
+  world_.run_for(1s);
+  ASSERT_TRUE(get_replica(3).confirm_disk());
+  wait_until(
+      "the confirmation",
+      [&] { return get_replica(3).get_status().disk_state == DiskState::kConfirmed; }, 1s);
+}
+
 TEST_P(EntryTokenScenario, ShutdownRecordConfirmsNoRollbackAcrossASeal) {
   start_three_voters(1);
   // Replica 2 stops beside replica 0 alone, which then stores a seal but misses its commit.
