@@ -21,6 +21,8 @@ std::optional<MembershipReport> decode_answer(ByteView answer) {
   return decode_report(std::move(membership), reader.get_remainder());
 }
 
+bool has_unproven_seal(const MembershipReport& report) { return report.log.has_unproven_seal; }
+
 void drop_guessed_founders(const Config& config, std::vector<MembershipReport>& reports) {
   const auto is_founding = [](const MembershipReport& report) {
     return report.membership.get_generation() == 0;
@@ -62,10 +64,15 @@ std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const 
 
   std::vector<MembershipReport> reports;
   for (std::optional<MembershipReport>& answer : answers) {
-    if (answer && !answer->log.has_unproven_seal) reports.push_back(*std::move(answer));
+    if (answer) reports.push_back(*std::move(answer));
   }
+  if (!std::ranges::all_of(reports, has_unproven_seal)) drop_unproven_reports(reports);
   drop_guessed_founders(config, reports);
   return reports;
+}
+
+void drop_unproven_reports(std::vector<MembershipReport>& reports) {
+  std::erase_if(reports, has_unproven_seal);
 }
 
 std::optional<Membership> discover_membership(RpcClient& client, const Config& config,
@@ -91,9 +98,12 @@ Result<std::vector<MembershipReport>> fetch_reports_at_start(const Config& confi
   client.limit_packet_size(kMinDatagramBytes);
   // The FaultInjector reports an unreadable file.
   const Result<FaultPlan> plan = config.enable_faults ? read_fault_file(config) : FaultPlan();
-  return fetch_membership_reports(client, config, kDiscoveryTimeout, [&](const std::string& peer) {
-    return !plan || permits_call(*plan, name, peer, kDiscoveryTimeout);
-  });
+  std::vector<MembershipReport> reports =
+      fetch_membership_reports(client, config, kDiscoveryTimeout, [&](const std::string& peer) {
+        return !plan || permits_call(*plan, name, peer, kDiscoveryTimeout);
+      });
+  drop_unproven_reports(reports);
+  return reports;
 }
 
 Result<std::optional<Membership>> discover_at_start(const Config& config, const std::string& name) {

@@ -24,10 +24,12 @@ using ReplicaFilter = std::function<bool(const std::string& name)>;
 
 // Returns the answers of the replicas of `config`. Generation 0 may be a guess from a wrong file,
 // so it counts only if `config` begins with its voters, and if it serves or no answer has other
-// ones.
+// ones. Answers with an unproven seal are returned only if there is no other, for a takeover.
 std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const Config& config,
                                                        Duration timeout = kDiscoveryTimeout,
                                                        const ReplicaFilter& filter = {});
+// A running or starting node must not adopt those.
+void drop_unproven_reports(std::vector<MembershipReport>& reports);
 // Returns the one of those answers that choose_current_report() prefers.
 std::optional<Membership> discover_membership(RpcClient& client, const Config& config,
                                               Duration timeout = kDiscoveryTimeout);

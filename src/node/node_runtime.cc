@@ -351,6 +351,7 @@ class NodeRuntime::Implementation {
         },
         [this, reports, own_report = std::move(request.own_report)] {
           discovery_timer_.finish_discovery(read_monotonic_time());
+          drop_unproven_reports(*reports);
           if (kind_ == NodeKind::kReplica) reports->push_back(own_report);
           follower_->handle_discovery(std::move(*reports));
         });
