@@ -12,3 +12,5 @@
 - **Later find:** Each read ended a normal batch, so captures between reads took one commit each. Reads now join either
   kind. A pipeline that alternates the two kinds of writes still takes one commit a pair.
 - **Test:** `OnlyWritesThatFreeMemoryPassItsExhaustion`, `ShrinkingWritesNeedTheDiskAndHalfOfTheMemorysReserve`.
+- **Regression:** A tester pipelined a capture and a release. The capture got `NOSPACE` and the release ran, so the capture's retry found no hold.
+  A write that follows a refused one in its pipeline is now refused too. `OnlyWritesThatFreeMemoryPassItsExhaustion` had expected the opposite.

@@ -51,6 +51,10 @@ void insert_in_order(Connection& connection, Request& request) {
                request);
 }
 
+bool may_free_memory(const Request& request) {
+  return request.spec->frees_memory && !request.connection->has_lookup_only_write;
+}
+
 }  // namespace
 
 Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
@@ -114,6 +118,7 @@ void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   connection.stream.record_arrival(connection.request_count > 1);
   if (connection.request_count == 1) {
     connection.peak_request_count = 1;
+    connection.has_lookup_only_write = false;
     connection.is_open_loop = false;
   } else if (connection.request_count > connection.peak_request_count) {
     connection.peak_request_count = connection.request_count;
@@ -195,7 +200,7 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   const bool has_space =
       submitter.has_space() ||
       (separates_shrinking_writes_ && !first_queue.empty() &&
-       (first_queue.front().spec->frees_memory || !first_queue.front().spec->is_write()));
+       (may_free_memory(first_queue.front()) || !first_queue.front().spec->is_write()));
   header_ = {.kind = has_space ? BatchKind::kNormal : BatchKind::kLookupOnly,
              .known_position = submitter.get_known_position(),
              .wall_time_us = now.local.time_since_epoch() / 1us};
@@ -259,6 +264,8 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
     if (!has_capacity) break;
     request.state = Request::State::kSubmitted;
     request.is_in_stream = is_segment;
+    if (header_.kind == BatchKind::kLookupOnly && request.spec->is_write()) [[unlikely]]
+      connection.has_lookup_only_write = true;
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
     if (request.is_new_id)
       builder_.add_new_id_proof({.superseded_position = request.superseded_position});
@@ -380,7 +387,7 @@ void Batcher::unindex_request(Request& request) {
 
 bool Batcher::has_capacity_for(const Request& request) const {
   if (separates_shrinking_writes_ && request.spec->is_write() &&
-      request.spec->frees_memory != (header_.kind == BatchKind::kNormal)) [[unlikely]] {
+      may_free_memory(request) != (header_.kind == BatchKind::kNormal)) [[unlikely]] {
     return false;
   }
   // Without a submitted command, the connection's segment has no gap. In those bytes, the largest

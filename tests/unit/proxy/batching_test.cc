@@ -178,9 +178,11 @@ TEST_F(BatchingTest, OnlyWritesThatFreeMemoryPassItsExhaustion) {
     }
     scheduler_.run_for(2s);
     const size_t first_index = get_application().batches.size();
-    send_command(id, {"LEDGER.HOLD", "first", "account", "1"});
+    send_command(connect_client(), {"LEDGER.HOLD", "first", "account", "1"});
     send_command(id, {"LEDGER.RELEASE", "release", "hold"});
     send_command(id, {"LEDGER.HOLD", "second", "account", "1"});
+    // It may depend on the refused write before it.
+    send_command(id, {"LEDGER.RELEASE", "dependent", "second"});
     scheduler_.run_for(1s);
     std::vector<std::string> executed_ids;
     for (const auto& batch : std::span(get_application().batches).subspan(first_index)) {
