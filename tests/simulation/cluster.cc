@@ -32,6 +32,7 @@ Cluster::Cluster(World& world, const ClusterOptions& options) : world_(world), o
   environment_.membership = make_founders(options.replica_count);
   environment_.highest_versions = options.versions;
   environment_.checks_execution_version = options.checks_execution_version;
+  if (options.versions.execution < kLedgerExecutionVersion) upgrade_time_ = kNever;
   for (ReplicaIndex index = 0; index < options.replica_count + options.spare_replica_count;
        ++index) {
     const std::shared_ptr<ObjectStore> archive_store =
@@ -42,10 +43,12 @@ Cluster::Cluster(World& world, const ClusterOptions& options) : world_(world), o
                                                options.replica, archive_store);
     host.set_supported_versions(options.versions);
     host.add_poll_observer([this, &host] {
+      update_upgrade_time();
       if (has_unrelated_log(host)) return;
       if (const ReplicaNode* node = host.get_node();
           node && node->get_replica().get_log().get_last_index() > LogIndex{}) {
         served_log_ids_.insert(node->get_replica().get_log_id());
+        environment_.abandoned_hosts &= ~host.get_host_mask();
       }
       invariants_->check_replica(host);
     });
@@ -60,6 +63,21 @@ Cluster::Cluster(World& world, const ClusterOptions& options) : world_(world), o
       invariants_->check_message(replicas_[source], message);
     }
   });
+}
+
+void Cluster::set_membership(const Membership& membership) {
+  environment_.membership = membership;
+  if (membership.versions.execution < kLedgerExecutionVersion) upgrade_time_ = kNever;
+}
+
+void Cluster::update_upgrade_time() {
+  if (upgrade_time_ != kNever) return;
+  const auto is_upgraded = [this](const Host* host) {
+    return (host->get_index() < kMaxReplicas && !is_member(*host)) ||
+           (host->is_running() &&
+            host->get_membership().versions.execution >= kLedgerExecutionVersion);
+  };
+  if (std::ranges::all_of(hosts_, is_upgraded)) upgrade_time_ = world_.get_time();
 }
 
 ReplicaHost* Cluster::find_leader() {
@@ -117,8 +135,7 @@ void Cluster::exclude_attempts(size_t first_index, size_t end_index) {
 
 bool Cluster::is_error_expected(const Attempt& attempt) const {
   if (attempt.reply.find("upgrade finalize") != Bytes::npos)
-    return attempt.execution_version < kLedgerExecutionVersion &&
-           (has_lost_versions_ || options_.versions.execution < kLedgerExecutionVersion);
+    return attempt.execution_version < kLedgerExecutionVersion && attempt.send_time < upgrade_time_;
   check::RespReader reader(attempt.command);
   reader.read_array_header();
   if (reader.read_bulk_string() != "LOG.READ") return false;
@@ -140,6 +157,16 @@ void Cluster::erase_replies_after(MonotonicTime time) {
 
 void Cluster::start_all() {
   for (Host* host : hosts_) host->start();
+}
+
+void Cluster::limit_link(HostMask sources, HostMask destinations, const LinkLimits& limits) {
+  world_.trace("{} -> {} has {} Mbit/s and a queue of {} bytes", describe_hosts(sources),
+               describe_hosts(destinations), limits.megabits_per_second, limits.queue_bytes);
+  limited_links_.emplace_back(world_, network_, sources, destinations, limits);
+}
+
+void Cluster::remove_link_limits() {
+  for (LimitedLink& link : limited_links_) link.set_limits({});
 }
 
 void Cluster::set_archive_mounted(HostMask replicas, bool is_mounted) {
@@ -176,10 +203,11 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
     world_.trace("no loss is accepted: {}", plan.get_error().message);
     return false;
   }
-  has_lost_versions_ |= std::ranges::all_of(voters, [&](MemberSlot voter) {
+  const bool has_lost_versions = std::ranges::all_of(voters, [&](MemberSlot voter) {
     return contains_replica(unreachable, voter) ||
            replicas_[voter].get_membership().versions.execution < kLedgerExecutionVersion;
   });
+  if (has_lost_versions) upgrade_time_ = kNever;
   unrelated_log_ids_ = served_log_ids_;
   std::erase_if(unrelated_log_ids_, [&](LogId id) { return plan->lineage.replaces_log(id); });
   served_log_ids_.insert(plan->lineage.id);
@@ -202,6 +230,7 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
 void Cluster::abandon_served_logs() {
   unrelated_log_ids_ = served_log_ids_;
   environment_.abandoned_membership = environment_.membership;
+  environment_.abandoned_hosts = kAllReplicas;
   invariants_.emplace(world_);
 }
 
@@ -275,11 +304,8 @@ Bytes Cluster::read_log(Position start, bool includes_times) {
     if (reader.is_ok()) {
       entries += reader.get_remainder();
       entry_count += count;
-    } else if (const ByteView code = check::get_error_code(reply);
-               (code != "TIMEOUT" && code != "OVERLOADED") || world_.get_time() > deadline) {
+    } else if (check::get_error_code(reply) != "TIMEOUT" || world_.get_time() > deadline) {
       world_.report_violation("LOG.READ from position {} returned {}", entry_count + 1, reply);
-    } else {
-      world_.run_for(1ms);
     }
   }
   return entries;

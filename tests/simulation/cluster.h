@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulation/invariant_checker.h"
+#include "simulation/limited_link.h"
 #include "simulation/mountable_store.h"
 #include "simulation/proxy_host.h"
 #include "simulation/replica_host.h"
@@ -47,7 +48,7 @@ class Cluster {
   // The newest that any replica has adopted.
   const Membership& get_membership() const { return environment_.membership; }
   // Call it when the cluster returns to an earlier generation.
-  void set_membership(const Membership& membership) { environment_.membership = membership; }
+  void set_membership(const Membership& membership);
   bool is_member(const Host& host) const { return get_membership().find_member(host.get_name()); }
   // The normal leader with the highest view, or null.
   ReplicaHost* find_leader();
@@ -71,6 +72,9 @@ class Cluster {
   void erase_replies_after(MonotonicTime time);
 
   void start_all();
+  // heal() keeps these limits.
+  void limit_link(HostMask sources, HostMask destinations, const LinkLimits& limits);
+  void remove_link_limits();
   void set_archive_mounted(HostMask replicas, bool is_mounted);
   // Ends every network, clock and hardware fault, and starts what is down.
   void heal();
@@ -99,6 +103,7 @@ class Cluster {
 
  private:
   bool is_converged();
+  void update_upgrade_time();
   Position find_last_lost_position();
   void compare_replicas(Position start);
 
@@ -116,7 +121,9 @@ class Cluster {
   std::set<LogId> served_log_ids_;
   std::set<LogId> unrelated_log_ids_;
   HostMask forked_replicas_ = 0;
-  bool has_lost_versions_ = false;  // No voter had them at an accepted loss.
+  // Since when every member and proxy has had kLedgerExecutionVersion, or kNever.
+  MonotonicTime upgrade_time_;
+  std::deque<LimitedLink> limited_links_;
   uint64_t connection_count_ = 0;
 };
 

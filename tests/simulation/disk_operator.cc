@@ -72,10 +72,15 @@ bool DiskOperator::is_wait_documented() const {
   uint32_t complete_count = 0;
   uint32_t confirmed_count = 0;
   bool has_ambiguous_logs = false;
+  uint64_t epoch = 0;
+  for (const ReplicaHost* voter : list_voters(cluster_))
+    epoch = std::max(epoch, get_epoch(voter->get_status().view));
   for (ReplicaHost& replica : cluster_.get_replicas()) {
     if (!is_healthy(replica) || !is_voter(cluster_, replica)) continue;
     if (!replica.get_node()) return false;
     const ReplicaStatus status = replica.get_status();
+    // A disk that has returned to before an accepted loss knows nothing of the present log.
+    if (replica.is_rolled_back() && get_epoch(status.view) < epoch) continue;
     const DiskState state = status.disk_state;
     has_ambiguous_logs |= status.reason.find("two orders") != std::string::npos;
     confirmed_count += state == DiskState::kConfirmed;

@@ -29,9 +29,10 @@ struct HostEnvironment {
   std::array<const Host*, kMaxHosts> hosts{};
   // The newest that a replica has published. It stands for the answers to a discovery.
   Membership membership;
-  std::optional<Membership> abandoned_membership;  // The newest of a log that was given up.
-  uint64_t epoch = 0;         // Of the newest loss that the operator has accepted.
-  Versions highest_versions;  // Of all proposed and published memberships.
+  Membership abandoned_membership;  // The newest of a log that was given up.
+  HostMask abandoned_hosts = 0;     // Those that may still follow `abandoned_membership`.
+  uint64_t epoch = 0;               // Of the newest loss that the operator has accepted.
+  Versions highest_versions;        // Of all proposed and published memberships.
   bool checks_execution_version = false;
   Position last_losable_position;  // See Cluster::allow_lost_entries().
 };

@@ -123,6 +123,20 @@ void slow_down_all_commits(Cluster& cluster, Workload& workload) {
   workload.require_progress(100);
 }
 
+void limit_random_links(Cluster& cluster) {
+  Random& random = cluster.get_world().get_random();
+  const LinkLimits limits{.megabits_per_second = random.draw_log_uniform(10, 1000),
+                          .queue_bytes = random.draw_log_uniform(16 << 10, 1 << 20),
+                          .loss_probability = random.draw_choice({0.0, 0.0, 0.01})};
+  const bool is_inbound = random.draw_chance(0.5);
+  const double probability = random.draw_choice({0.3, 0.7, 1.0});
+  for (const Host* host : cluster.get_hosts()) {
+    if (!random.draw_chance(probability)) continue;
+    is_inbound ? cluster.limit_link(kAllHosts, host->get_host_mask(), limits)
+               : cluster.limit_link(host->get_host_mask(), kAllHosts, limits);
+  }
+}
+
 void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
                                  DiskOperator& disk_operator) {
   World& world = cluster.get_world();
@@ -132,7 +146,9 @@ void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
   while (running.size() > get_quorums(cluster).get_majority()) {
     ReplicaHost* replica = random.draw_element(running);
     // A file that only a start reads may still be damaged, which is one of the f failures.
-    const auto damaged = std::ranges::find_if(running, &ReplicaHost::may_be_incomplete);
+    const auto damaged = std::ranges::find_if(running, [](ReplicaHost* voter) {
+      return voter->may_be_incomplete() && voter->has_flipped_bits();
+    });
     if (damaged != running.end()) replica = *damaged;
     replica->crash();
     std::erase(running, replica);

@@ -17,6 +17,9 @@ void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload);
 void fail_during_catch_up(Cluster& cluster, Workload& workload);
 // Commits take longer than the proxies' target delay. Their flow control must recover afterwards.
 void slow_down_all_commits(Cluster& cluster, Workload& workload);
+// Limits the rate and the queue of some hosts' links. The caller adds random faults, removes the
+// limits, and requires the commits.
+void limit_random_links(Cluster& cluster);
 // With f replicas down, others stop cleanly and reboot in turn. Each must return without an
 // operator.
 void reboot_beside_down_replicas(Cluster& cluster, Workload& workload, DiskOperator& disk_operator);

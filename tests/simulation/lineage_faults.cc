@@ -16,13 +16,23 @@ void resume_workload(Cluster& cluster, Workload& workload) {
   workload.require_progress(20);
 }
 
+void replace_disk(Cluster& cluster, ReplicaHost& voter) {
+  voter.wipe_disk();
+  voter.start();
+  cluster.require("a replaced disk to be complete",
+                  cluster.get_world().limit_test_rate([&] { return !voter.may_be_incomplete(); }));
+}
+
 // A voter may keep a damaged file that nothing reads, and its copy would then be a second fault.
+// Such a disk is replaced. Returns false only after a violation.
 bool wait_for_intact_voters(Cluster& cluster, MembershipOperator& membership_operator) {
   World& world = cluster.get_world();
-  return !world.get_violation() &&
-         world.wait_until(world.limit_test_rate([&] { return membership_operator.is_settled(); }),
-                          1s) &&
-         cluster.find_leader() != nullptr;
+  for (ReplicaHost* voter : list_voters(cluster)) {
+    if (voter->may_be_incomplete() && voter->has_flipped_bits()) replace_disk(cluster, *voter);
+  }
+  return cluster.require("intact voters",
+                         world.limit_test_rate([&] { return membership_operator.is_settled(); })) &&
+         cluster.wait_for_convergence();
 }
 
 // Returns the ID of a log other than `previous_id` that every proxy uses.
@@ -74,16 +84,30 @@ void renew_after_changes(Cluster& cluster, Workload& workload,
     cluster.get_replica(host).restore_disk(image, RestoreEvidence::kInodeNumbers);
     cluster.get_replica(host).start();
   }
+  const auto reconnect_other_members = [&] {
+    for (ReplicaHost& replica : cluster.get_replicas()) {
+      if (!snapshots.contains(replica.get_index())) replica.crash();
+    }
+    cluster.get_network().remove_rule(isolation);
+    for (ReplicaHost& replica : cluster.get_replicas()) {
+      world.run_for(random.draw_log_uniform(10us, 50ms));
+      replica.start();
+    }
+  };
+  // Before the renewal, a later generation rightly prevails over the snapshots.
+  const bool reconnects_early = random.draw_chance(0.5);
+  if (reconnects_early) {
+    cluster.require("the voters to renew their log", [&] {
+      return std::ranges::all_of(snapshots, [&](const auto& snapshot) {
+        const ReplicaHost& voter = cluster.get_replica(snapshot.first);
+        return voter.is_normal() && voter.get_status().lineage.id != previous_id;
+      });
+    });
+    reconnect_other_members();
+  }
   const LogId renewed_id = wait_for_new_log(cluster, previous_id);
   resume_workload(cluster, workload);
-  for (ReplicaHost& replica : cluster.get_replicas()) {
-    if (!snapshots.contains(replica.get_index())) replica.crash();
-  }
-  cluster.get_network().remove_rule(isolation);
-  for (ReplicaHost& replica : cluster.get_replicas()) {
-    world.run_for(random.draw_log_uniform(10us, 50ms));
-    replica.start();
-  }
+  if (!reconnects_early) reconnect_other_members();
   world.run_for(1s);
   workload.require_progress(20);
   // An emptied disk may first hear of an abandoned generation, and publish it.
@@ -196,12 +220,8 @@ void replace_all_disks(Cluster& cluster, Workload& workload) {
   std::vector<ReplicaHost*> voters = list_voters(cluster);
   std::ranges::stable_partition(voters, &ReplicaHost::may_be_incomplete);
   for (ReplicaHost* voter : voters) {
-    voter->wipe_disk();
-    voter->start();
-    if (!cluster.require("a replaced disk to be complete", cluster.get_world().limit_test_rate([&] {
-          return !voter->may_be_incomplete();
-        })))
-      return;
+    replace_disk(cluster, *voter);
+    if (cluster.get_world().get_violation()) return;
   }
   for (Host* host : cluster.get_hosts()) host->crash();
   cluster.start_all();

@@ -89,6 +89,10 @@ bool ReplicaHost::create_process() {
   was_space_limited_ = is_space_limited_;
   process_versions_ = supported_versions_;
   recovery_end_sequence_ = kUnrecovered;
+  // A start that cannot read the boot ID cannot tell that the machine has kept running.
+  for (const DamagedFile& file : damaged_files_) {
+    if (file.path.ends_with(".boot-id") && is_still_damaged(file)) issued_boot_ids_.clear();
+  }
   const std::optional<Membership> membership = load_membership();
   MessageSender& sender = create_gate({.state_machine = &ledger_, .durability = options.durability},
                                       membership.value_or(make_founders(replica_count_)));
@@ -242,7 +246,8 @@ bool ReplicaHost::has_outdated_member_id() const {
     return member == nullptr || own == nullptr || own->get_id() != member->get_id();
   };
   return lacks_member(environment_.membership) ||
-         (environment_.abandoned_membership && lacks_member(*environment_.abandoned_membership));
+         ((environment_.abandoned_hosts & get_host_mask()) != 0 &&
+          lacks_member(environment_.abandoned_membership));
 }
 
 void ReplicaHost::handle_fatal_error(const Error& error) {
@@ -316,9 +321,7 @@ std::optional<EntryTokens> ReplicaHost::issue_tokens() {
   if (!get_node() || is_paused()) return std::nullopt;
   const Result<EntryTokens> tokens = node_->get_generations().issue_tokens();
   // Until the disk is confirmed, a restart of the process counts as the reboot again.
-  const bool is_token_file_damaged = std::ranges::any_of(
-      damaged_files_, [](const DamagedFile& file) { return file.path.ends_with(".boot-id"); });
-  if (tokens && !is_rebooted_ && !is_token_file_damaged) issued_boot_ids_.insert(tokens->boot_id);
+  if (tokens && !is_rebooted_) issued_boot_ids_.insert(tokens->boot_id);
   return tokens ? std::optional(*tokens) : std::nullopt;
 }
 
@@ -370,6 +373,7 @@ void ReplicaHost::restore_disk(DiskImage image, RestoreEvidence evidence) {
   rollback_evidence_ = evidence;
   is_confirmed_by_operator_ = false;
   disk_.restore_image(image);
+  environment_.abandoned_hosts &= ~get_host_mask();
   record_loss();
 }
 
@@ -402,7 +406,9 @@ void ReplicaHost::flip_bit(const std::string& path, uint64_t bit_index) {
     damaged_files_.push_back(
         {path, disk_.get_content(path).substr(0, prefix_bytes), bit_index, get_start_count()});
   }
+  std::set<uint64_t> boot_ids = std::move(issued_boot_ids_);
   record_loss();
+  issued_boot_ids_ = std::move(boot_ids);
 }
 
 void ReplicaHost::arm_crash(uint64_t operation_count, bool is_power_loss) {

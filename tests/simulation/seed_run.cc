@@ -388,6 +388,19 @@ void run_fault_phases(Cluster& cluster, Workload& workload, FaultInjector& fault
     replace_all_disks(cluster, workload);
   }
   if (!world.get_violation() && random.draw_chance(0.15)) slow_down_all_commits(cluster, workload);
+  if (!world.get_violation() && has_peers && random.draw_chance(0.15)) {
+    limit_random_links(cluster);
+    run_with_faults(cluster, faults, 50);
+    // Without other faults and new commands, resends must not keep the queues full.
+    cluster.heal();
+    for (Host* host : cluster.get_hosts()) host->stop_clock_drift();
+    disk_operator.set_healthy_replicas(kAllReplicas);
+    workload.stop();
+    cluster.wait_for_convergence();
+    cluster.remove_link_limits();
+    workload.start();
+    if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
+  }
 }
 
 SeedResult finish_run(Cluster& cluster, Workload& workload,

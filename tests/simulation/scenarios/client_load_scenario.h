@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "check/resp.h"
-#include "simulation/scenarios/limited_link.h"
+#include "simulation/limited_link.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {

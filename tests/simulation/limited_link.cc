@@ -1,4 +1,4 @@
-#include "simulation/scenarios/limited_link.h"
+#include "simulation/limited_link.h"
 
 #include <algorithm>
 #include <functional>
