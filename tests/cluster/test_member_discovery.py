@@ -154,7 +154,10 @@ def test_empty_replica_that_took_itself_for_a_founder_joins(start_cluster):
 
 
 def test_member_that_is_added_again_may_first_hear_from_an_outdated_one(start_cluster):
-    cluster = start_with_learners(start_cluster, 1)
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    send_credits(cluster, 1, 10)
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
     cluster.stop_node("replica-2")
     remove_members(cluster, ["replica-3"], "--allow-absent")
     shutil.rmtree(cluster.get_data_directory("replica-3"))
@@ -163,8 +166,8 @@ def test_member_that_is_added_again_may_first_hear_from_an_outdated_one(start_cl
     cluster.start_node("replica-2")
     cluster.get_node_status("replica-2")
     cluster.start_node("replica-3")
-    # A voter serves the seal of its generation even while it restarts.
-    wait_until(lambda: cluster.get_node_status("replica-3")["last_index"] > 0)
+    # A voter serves the log through the seal of its generation even while it restarts.
+    wait_until(lambda: cluster.get_node_status("replica-3")["commit_position"] == 10)
     start_nodes(cluster, list_names(0, 1))
     cluster.wait_until_ready()
 

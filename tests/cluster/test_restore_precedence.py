@@ -5,15 +5,24 @@ import shutil
 import pytest
 import redis
 from harness import wait_until
-from test_backup import restore_replicas, restore_unconfirmed
+from test_backup import ACCEPT_UNCONFIRMED, restore_replicas, restore_unconfirmed
 from test_restore_damage import append_large_entries
 from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, read_log,
                                   send_credits)
 
 pytestmark = pytest.mark.release_only
 
-# Full ones, which do not depend on the write-ahead log.
-SMALL_SEGMENTS = ("--set", "log.segment_bytes=262144", "--set", "log.always_compress=true")
+# By default, these large entries give reference segments, which depend on the write-ahead log.
+with_both_formats = pytest.mark.parametrize("always_compress", ["true", "false"])
+
+
+def list_segment_options(always_compress):
+    return ("--set", "log.segment_bytes=262144", "--set", f"log.always_compress={always_compress}")
+
+
+def list_segments(directory):
+    return sorted(path for path in directory.glob("history/*")
+                  if path.suffix in (".segment", ".references"))
 
 
 def test_restore_refuses_an_archive_that_contradicts_the_write_ahead_log(start_cluster, tmp_path):
@@ -82,26 +91,42 @@ def test_restore_ignores_the_orphans_of_a_replaced_log(start_cluster, tmp_path):
     assert read_log(target) == entries
 
 
-def test_restore_reads_the_orphans_that_replace_a_lost_write_ahead_log(start_cluster):
+@with_both_formats
+def test_restore_reads_the_orphans_that_replace_a_lost_write_ahead_log(start_cluster,
+                                                                       always_compress):
     source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=2000000",
-                           *SMALL_SEGMENTS)
+                           *list_segment_options(always_compress))
     directory = source.get_data_directory("replica-0")
     append_large_entries(source, 35)
     wait_until((directory / "checkpoint/manifest").exists)
     append_large_entries(source, 20)
-    wait_until(lambda: any(int(path.name[:20]) >= 48
-                           for path in directory.glob("history/*.segment")))
+    wait_until(lambda: any(int(path.name[:20]) >= 48 for path in list_segments(directory)))
     entries = read_log(source)
     source.stop()
+    has_references = any(path.suffix == ".references" for path in list_segments(directory)
+                         if int(path.name[21:41]) <= 48)
     for path in directory.glob("wal/segment-*"):
         path.unlink()
     source.start_node("replica-0")
-    wait_until(lambda: source.get_node_status("replica-0").get("orphaned_position", 0) >= 48)
+    wait_until(lambda: has_references
+               or source.get_node_status("replica-0").get("orphaned_position", 0) >= 48)
+    checkpoint_position = wait_until(lambda: source.get_node_status("replica-0")["commit_position"])
     source.stop()
     target = create_target(start_cluster, source)
-    restore_unconfirmed(target, "--from", directory, "--position", 48)
+    if not has_references:
+        restore_unconfirmed(target, "--from", directory, "--position", 48)
+        target.start()
+        assert read_log(target) == entries[:48]
+        return
+    # The write-ahead log had the only copy of those commands.
+    result = restore_replicas(target, "--from", directory, "--position", 48, ACCEPT_UNCONFIRMED,
+                              check=False)
+    assert result.returncode == 1, result.stderr
+    restore_replicas(target, "--from", directory, "--position", checkpoint_position,
+                     "--log-from", checkpoint_position + 1, ACCEPT_UNCONFIRMED)
     target.start()
-    assert read_log(target) == entries[:48]
+    _, command, reply = entries[checkpoint_position - 1][:3]
+    assert target.connect_client().execute_command("REQUEST.GET", command[1]) == reply
 
 
 def test_restore_takes_trimmed_entries_after_the_checkpoint_from_the_log(start_cluster):
@@ -122,14 +147,16 @@ def test_restore_takes_trimmed_entries_after_the_checkpoint_from_the_log(start_c
 
 
 @pytest.mark.parametrize("damage", ["missing", "truncated"])
-def test_log_replaces_an_unreadable_segment_after_the_checkpoint(start_cluster, damage):
-    source = start_cluster(*SINGLE_NODE, *SMALL_SEGMENTS)
+@with_both_formats
+def test_log_replaces_an_unreadable_segment_after_the_checkpoint(start_cluster, damage,
+                                                                 always_compress):
+    source = start_cluster(*SINGLE_NODE, *list_segment_options(always_compress))
     directory = source.get_data_directory("replica-0")
     append_large_entries(source, 30)
-    wait_until(lambda: len(list(directory.glob("history/*.segment"))) >= 3)
+    wait_until(lambda: len(list_segments(directory)) >= 3)
     entries = read_log(source)
     source.stop()
-    paths = sorted(directory.glob("history/*.segment"))
+    paths = list_segments(directory)
     paths[1].write_bytes(b"")
     if damage == "missing":
         paths[1].unlink()
@@ -141,13 +168,15 @@ def test_log_replaces_an_unreadable_segment_after_the_checkpoint(start_cluster, 
 
 
 @pytest.mark.parametrize("object_index", [0, 1])
-def test_log_replaces_a_lost_object_of_the_archive(start_cluster, tmp_path, object_index):
-    source = start_cluster(*SINGLE_NODE, *SMALL_SEGMENTS,
+@with_both_formats
+def test_log_replaces_a_lost_object_of_the_archive(start_cluster, tmp_path, object_index,
+                                                   always_compress):
+    source = start_cluster(*SINGLE_NODE, *list_segment_options(always_compress),
                            "--set", f"log.archive_dir={tmp_path / 'archive'}")
     append_large_entries(source, 30)
     source.stop()
     copy = shutil.copytree(source.get_data_directory("replica-0"), tmp_path / "copy",
-                           ignore=shutil.ignore_patterns("*.segment"))
+                           ignore=shutil.ignore_patterns("*.segment", "*.references"))
     source.start()
     append_large_entries(source, 30)
     wait_until(lambda: source.get_metric("replica-0", "history_unarchived_entries") < 10)

@@ -1,5 +1,6 @@
 """A link that drops large packets without an ICMP error."""
 
+import os
 import shutil
 
 import pytest
@@ -35,5 +36,18 @@ def test_large_command_commits_over_a_link_that_silently_drops_large_packets(tmp
         if max_packet_bytes < 1378:
             set_firewall_rules()
             wait_until(lambda: "of 1350 bytes pass again" in cluster.read_log("proxy-0"))
+
+    run_with_private_cluster(tmp_path / "cluster", check_cluster)
+
+
+def test_backup_falls_back_to_small_packets(tmp_path):
+    def check_cluster(cluster):
+        run_command("ip", "link", "set", "lo", "gso_max_segs", 1)
+        cluster.start("--replicas", 1, "--proxies", 1)
+        with RespClient(cluster.get_client_port()) as client:
+            assert client.call_command("LOG.APPEND", "large", os.urandom(20_000)) == [1, b"ok"]
+        set_firewall_rules("ip length > 600 drop")
+        cluster.run_with_config("backup", "--to", tmp_path / "backup")
+        assert "positions 1 to 1" in cluster.run_cidrel("verify", tmp_path / "backup").stdout
 
     run_with_private_cluster(tmp_path / "cluster", check_cluster)

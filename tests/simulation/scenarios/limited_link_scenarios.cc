@@ -103,5 +103,16 @@ TEST_P(LimitedLinkScenario, HeartbeatsLetTheQueueOfASlowLinkDrain) {
   EXPECT_EQ(count_small_write_errors(), 0);
 }
 
+TEST_P(LimitedLinkScenario, QueueOfTwoSecondsDrainsAfterABurstAtTheStart) {
+  options_.replica_count = 5;
+  start_cluster();
+  limit_links_to_other_zones({.megabits_per_second = 4, .queue_bytes = 1'000'000});
+  Clients clients = connect_clients(1);
+  send_appends(clients, kLargestPayloadBytes, 16);
+  collect_replies(clients);
+  world_.run_for(10s);
+  EXPECT_EQ(count_small_write_errors(), 0);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation

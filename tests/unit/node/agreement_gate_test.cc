@@ -22,7 +22,8 @@ struct TestNode : MessageSender {
               [](PeerId) { return "127.0.0.1:1"; },
               "",
               [this](const MembershipReport& offer) {
-                if (!offer.is_from_proxy) offered_versions.push_back(offer.membership.versions);
+                (offer.is_from_proxy ? proxy_versions : offered_versions)
+                    .push_back(offer.membership.versions);
               },
               [] { return ReportedLog(); },
               Versions{7, 8},
@@ -46,6 +47,7 @@ struct TestNode : MessageSender {
   AgreementGate gate;
   std::vector<Bytes> sent_messages;
   std::vector<Versions> offered_versions;
+  std::vector<Versions> proxy_versions;  // Of the reports that no member may adopt.
   std::vector<Versions> supported_versions;
   bool is_founding = false;
 };
@@ -74,6 +76,8 @@ TEST(AgreementGateTest, ProxySuppliesOnlyTheVersionsThatAReplacedDiskMayLack) {
     proxy.deliver_messages(kStartTime, kProxy, replica);
     replica.deliver_messages(kStartTime, kReplica, proxy);
     proxy.deliver_messages(kStartTime, kProxy, replica);
+    EXPECT_EQ(replica.proxy_versions.empty(), proxy_generation == 0);
+    EXPECT_THAT(replica.proxy_versions, testing::Each(proxy_versions));
     return replica.offered_versions;
   };
   EXPECT_THAT(list_offers({1, 1}, {2, 2}, 0), ElementsAre(Versions{2, 2}));

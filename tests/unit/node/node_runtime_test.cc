@@ -13,6 +13,7 @@
 #include "node/admin_client.h"
 #include "node/metric_snapshot.h"
 #include "support/temporary_directory.h"
+#include "unit/net/slow_link.h"
 
 namespace cidrel {
 namespace {
@@ -39,14 +40,15 @@ class LockingSource final : public StatusSource {
   mutable std::mutex mutex;
 };
 
-Config create_config(const TemporaryDirectory& directory) {
+Config create_config(const TemporaryDirectory& directory, const std::string& more_tables = "") {
   return *parse_config(R"(
       cluster_id = "0123456789abcdef0123456789abcdef"
       [[replicas]]
       name = "replica-0"
       zone = "a"
       address = "127.0.0.1:1"
-      data_dir = "replica-0")",
+      data_dir = "replica-0")" +
+                           more_tables,
                        directory.get_path() + "/cluster.toml");
 }
 
@@ -81,6 +83,34 @@ TEST(NodeRuntimeTest, ReplicaServesOnlyHistoryReadsToTheProxyKey) {
   });
   IdleService service;
   EXPECT_TRUE(runtime->run(service));
+}
+
+// The response takes at least 10 s. A replica would wait for it in its second call.
+TEST(NodeRuntimeTest, ProxyExtendsNoCallOverASlowLink) {
+  const TemporaryDirectory directory;
+  Config config = create_config(directory, R"(
+      [[proxies]]
+      name = "proxy-0"
+      zone = "a"
+      address = "127.0.0.1:2"
+      client_address = "127.0.0.1:3")");
+  ASSERT_TRUE(create_missing_secrets(config));
+  const SocketAddress ephemeral_address = *SocketAddress::resolve("127.0.0.1:0");
+  const Descriptor listener = *open_listening_socket(ephemeral_address);
+  config.replicas[0].address = SocketAddress::get_bound_address(listener.get()).to_string();
+  config.proxies[0].address = "127.0.0.1:0";
+  const auto runtime = *NodeRuntime::create(config, "proxy-0", Ledger());
+  const auto server =
+      *RpcServer::create(ephemeral_address, *load_cluster_key_ring(config, KeyScope::kCluster));
+  server->set_caller_check([](std::string_view, KeyScope, ByteView) { return Status(); });
+  server->register_method(kHistoryReadMethod, [](ByteView) { return Bytes(kMaxRpcBytes, 'x'); });
+  server->start();
+  const std::jthread link(forward_slowly, listener.get(), server->get_local_address());
+  for (int count = 0; count < 2; ++count) {
+    const Result<Bytes> response = runtime->get_peer_rpc_client().call(0, kHistoryReadMethod, "");
+    ASSERT_FALSE(response);
+    EXPECT_EQ(response.get_error().error_number, ETIMEDOUT) << response.get_error().message;
+  }
 }
 
 TEST(NodeRuntimeTest, BlockedStatusSourceFailsTheRequestButDoesNotBlockTheEventLoop) {

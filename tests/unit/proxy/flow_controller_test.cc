@@ -110,6 +110,15 @@ TEST_F(FlowControllerTest, OnlyHeavyLossReducesTheWindowAndTheBatchesToOneDatagr
   EXPECT_EQ(flow_.get_target_batch_bytes(), 1024u);
 }
 
+TEST_F(FlowControllerTest, HeavyLossOfFirstCopiesReducesTheWindowToOneDatagramToo) {
+  for (int count = 0; count < 10'000; ++count) {
+    now_ += 1ms;
+    flow_.record_loss(now_, now_ - 1ms, 1000, 1);
+  }
+  EXPECT_EQ(flow_.get_window_bytes(), 1024u);
+  EXPECT_EQ(flow_.get_target_batch_bytes(), 1024u);
+}
+
 TEST_F(FlowControllerTest, LongPathKeepsALargeWindowThroughLosses) {
   for (int count = 0; count < 500; ++count) flow_.record_loss(now_, now_, 1000, 2);
   flow_.update_state(now_, {}, {.min_round_trip = 20ms});
