@@ -12,6 +12,7 @@ An audit of the changes between 0.3.0 and 0.4.0 listed 22 weakened tests. This r
 | Admission control | A load at 90% of the capacity is not refused. Seeds overload a proxy with an open loop | Pass. 18 of 500 seeds reach a refusal; before, often none did |
 | An isolated zone relay | The gap is measured for 5 s | Passes |
 | Restores without manifests | Both segment formats | [One refusal](bugs/restore_refuses_references_after_changed_window.md) |
+| Restores from orphans, an unreadable segment or a lost archive object | Both formats | Pass. Without the write-ahead log, references give a refusal, and the state is restored with `--log-from` |
 | Expiry of holds whose IDs were given up | Ported to `expire-holds` | Passes |
 | CI | Seeded bugs must compile. All headers must compile together, which fails on 0.4.0. A small machine reports a partial result | `_GLIBCXX_ASSERTIONS` found a scenario that used its cluster before starting it |
 | Fatal exits | One counts as injected only for a removed or outdated member ID, or for a binary below the cluster's versions | Passes. A member that an abandoned generation had removed needed the exception too |
@@ -20,13 +21,24 @@ An audit of the changes between 0.3.0 and 0.4.0 listed 22 weakened tests. This r
 | A holder of a lost write in a later view; a rolled-back founder; the unpaced burst | New scenarios. The burst's backlog is 141 commands, which fill the write buffer, so its setup waits for 135 | Pass |
 | `complete-before-catching-up` | Both forms exist, and an invariant forbids a confirmed disk during a recovery | Seed 5 catches the first form |
 
-Not restored yet: the default format in `test_restore_precedence.py`. With it, the three tests never reached their setup within 80 s; probably
-no reference segment ends after so few writes.
-
 A model that wrote none of these changes read them. It found the exemption for lost entries too wide, so an `ERR` now passes only if no member can
-read that position, and lost entries count as repaired only after such a loss. Still less strict than before: the final read retries
-`OVERLOADED`; a disk whose token file has a flipped bit may enter unconfirmed; a damaged voter counts among the f that are down at a planned
-reboot; and an accepted loss from disks that all lack the versions may lose them.
+read that position, and lost entries count as repaired only after such a loss.
+
+## Exemptions in the seeds
+
+| Exemption | What remains of it |
+|---|---|
+| `ERR` for a command that needs `upgrade finalize` | Only for an attempt from before every member and proxy had the version |
+| The exit of a member that an abandoned generation had removed | Only until that host has a restored disk, or entries of the present log |
+| An incomplete voter is among those that are down at a planned reboot | Only one with a flipped bit that no read has met |
+| A voter enters unconfirmed after a flipped bit | Only if a start has met that bit in its boot ID. Before, a flip in any file excused it |
+| The three phases of `lineage_faults.cc` were skipped beside a damaged voter | Nothing. That disk is replaced first |
+| Abandoned members stayed cut off until the renewed log had served the workload | In half of the runs, they return once the voters have renewed. Before that, their generation rightly prevails |
+| The final read retried `OVERLOADED` | Nothing |
+
+15% of the runs now also limit links to between 10 and 1,000 Mbit/s, add random faults, and must converge under those limits. With that phase in
+every run, 519 of 520 seeds passed. In seed 259, the simulated operator did not confirm two rebooted disks, because it counted a third as
+complete that had returned to before an accepted loss. The replicas reported the wait, and the guarantees list it.
 
 ## Whether the seeds find the bugs of lineage
 
@@ -47,6 +59,7 @@ at its start, so the injected slowness could outlast the counted 100 ms. Both as
 
 ## Wrong guesses
 
+- That no reference segment ends after a few writes. The tests' patterns matched only `*.segment`.
 - That gaps of 35 ms beside an isolated relay came from retrying it. They were disk reads for old request IDs.
 - That excluding the attempts after a region's loss suffices. An earlier refused attempt of the same ID then made its effect a violation.
 - That a voter enters a generation unconfirmed only while its reboot is unconfirmed. The seal may have the token of an earlier boot, or the token's file may be damaged.
