@@ -7,8 +7,10 @@
   memory. One `LEDGER.EXPIRE` added 65 at one position, and the memory budget assumes about one.
 - **Fix:** `expire-holds` closes 8 holds with each write.
 - **Cost:** It logs eight times as many entries. Its highest rate was not measured again.
-- **Open:** A client's own writes can still close 64 holds each. Counting records instead of positions would change
-  which retries a batch settles, and so the batch format and the order of writes. The freed memory now returns while
-  memory is low, so later writes should end `NOSPACE` without a restart. That was not measured on processes.
-- **Test:** `test_each_entry_closes_few_holds`, and the expected failure
-  `KnownIssueWritesThatCloseManyHoldsStayInMemory`.
+- **Second fix:** A client's own writes could still close 64 holds each. Which retries a batch settles depends on those positions, but not on
+  where the records are. So the index keeps at most two records for each of them in memory, also at a restart. While one is missing, a
+  lookup that matches a run of that range waits for the read instead of deferring its command. No reply or format changes.
+- **Its cost:** For up to 262,144 writes after such a burst, execution waits for one read at each retry of a recent ID that has left the memory.
+- **Wrong guess:** That a bound on the records needs a new batch format.
+- **Tests:** `test_each_entry_closes_few_holds`, `WritesThatCloseManyHoldsStayWithinTheMemoryBudget`, which was the expected failure, and
+  `ResidentRecordsAreFoundIfTheyExceedTheirMemory`, which fails without the wait.

@@ -177,6 +177,13 @@ class DedupIndex::Implementation {
               candidates.may_hold_key ? recent.search_released(key, get_periods()) : std::nullopt) {
         lookups.store_outcome(key, *std::move(outcome));
       }
+      // Every replica must find a resident record, also one that it no longer has in memory.
+      if (is_deferrable && candidates.may_hold_key &&
+          recent.may_lack_resident_record(candidates.last_position) &&
+          !lookups.resolve(key, candidates.runs)) [[unlikely]] {
+        unresolved_key = key;
+        continue;
+      }
       const bool is_resolved =
           is_deferrable
               ? resolve_collision(key, is_retired, std::move(candidates), rule)

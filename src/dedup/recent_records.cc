@@ -11,15 +11,21 @@ namespace {
 // Without a spare table, the owner's thread allocates one of this fraction of the size.
 constexpr uint32_t kInterimTableDivisor = 16;
 
+// A write adds a record for itself, and one for each request ID that it unpins.
+uint64_t get_max_resident_record_count(const DedupOptions& options) {
+  return 2 * uint64_t{options.resident_position_count};
+}
+
 using OwnedRecords = std::vector<std::pair<DedupKey, OwnedDedupRecord>>;
 
+// Stops once `records` has more than `max_count`.
 Status read_records_after(const std::shared_ptr<const Run>& run, Position position,
-                          OwnedRecords& records) {
+                          uint64_t max_count, OwnedRecords& records) {
   // A repair replaces the file, and the run may still have the damaged one open.
   CIDREL_RETURN_IF_ERROR(run->reopen());
   for (RecordCursor cursor(run, kChunkBytes);;) {
     CIDREL_ASSIGN_OR_RETURN(const bool has_record, cursor.advance());
-    if (!has_record) return {};
+    if (!has_record || records.size() > max_count) return {};
     if (const auto& [key, record] = cursor.get_entry(); record.position > position)
       records.emplace_back(key, copy_record(record));
   }
@@ -34,11 +40,13 @@ ResidentRecords read_resident_records(const DedupOptions& options,
     last_position = std::max(last_position, run->get_summary().last_position);
   const Position position =
       last_position - std::min<uint64_t>(last_position.value, options.resident_position_count);
+  const uint64_t max_count = get_max_resident_record_count(options);
   OwnedRecords records;
   for (const auto& run : runs) {
     if (run->get_summary().last_position <= position) continue;
-    if (const Status status = read_records_after(run, position, records); !status)
+    if (const Status status = read_records_after(run, position, max_count, records); !status)
       return {.failure = ReadFailure{run->get_file(), status.get_error()}};
+    if (records.size() > max_count) return {.gap_position = last_position};
   }
   std::ranges::stable_sort(records, {}, [](const auto& entry) { return entry.second.position; });
   ResidentRecords result;
@@ -123,11 +131,26 @@ bool RecentRecords::can_release_through(Position position) const {
   return tables_.size() > 1 && (oldest.is_empty() || oldest.get_last_position() <= position);
 }
 
-bool RecentRecords::can_free_released_table() const {
+void RecentRecords::free_released_tables() {
+  if (released_tables_.empty()) return;
   const DedupOptions& options = context_.get_options();
-  return released_tables_.size() > options.cached_table_count &&
-         released_tables_.front()->get_last_position() + options.resident_position_count <=
-             released_tables_.back()->get_last_position();
+  const auto is_resident = [&](Position position) {
+    return position + options.resident_position_count >
+           released_tables_.back()->get_last_position();
+  };
+  if (!is_resident(gap_position_)) gap_position_ = {};
+  uint64_t record_count = 0;
+  for (const auto& table : released_tables_) record_count += table->get_record_count();
+  while (released_tables_.size() > options.cached_table_count) {
+    const RecentTable& oldest = *released_tables_.front();
+    record_count -= oldest.get_record_count();
+    if (is_resident(oldest.get_last_position())) {
+      if (record_count < get_max_resident_record_count(options)) return;
+      gap_position_ = oldest.get_last_position();
+    }
+    context_.destroy_in_background(std::move(released_tables_.front()));
+    released_tables_.erase(released_tables_.begin());
+  }
 }
 
 void RecentRecords::release_through(Position position) {
@@ -135,10 +158,7 @@ void RecentRecords::release_through(Position position) {
     if (!tables_.front().records->is_empty())
       released_tables_.push_back(std::move(tables_.front().records));
     tables_.erase(tables_.begin());
-    while (can_free_released_table()) {
-      context_.destroy_in_background(std::move(released_tables_.front()));
-      released_tables_.erase(released_tables_.begin());
-    }
+    free_released_tables();
   }
 }
 
@@ -156,6 +176,7 @@ std::optional<RunMatches> RecentRecords::search_released(const DedupKey& key,
 }
 
 void RecentRecords::clear() {
+  gap_position_ = {};
   if (!released_tables_.empty())
     context_.destroy_in_background(std::exchange(released_tables_, {}));
   if (tables_.size() == 1 && tables_.front().records->is_empty()) return;

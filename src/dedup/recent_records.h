@@ -18,10 +18,12 @@ struct RecentRange {
 
 struct ResidentRecords {
   std::vector<std::shared_ptr<RecentTable>> tables;  // Oldest first.
+  Position gap_position;                             // See RecentRecords::gap_position_.
   std::optional<ReadFailure> failure;
 };
 
-// Reads the records of the newest `resident_position_count` positions of `runs`. Blocks.
+// Reads the records of the newest `resident_position_count` positions of `runs`, or none if they
+// are too many. Blocks.
 ResidentRecords read_resident_records(const DedupOptions& options,
                                       const std::vector<std::shared_ptr<const Run>>& runs);
 
@@ -74,6 +76,13 @@ class RecentRecords {
   // Follows clear(). The tables count as released.
   void set_resident_records(ResidentRecords records) {
     released_tables_ = std::move(records.tables);
+    gap_position_ = records.gap_position;
+  }
+  // Whether a run that ends at `last_position` may have a record of the newest
+  // `resident_position_count` positions that no table has.
+  bool may_lack_resident_record(Position last_position) const {
+    return gap_position_ != Position() &&
+           last_position + context_.get_options().resident_position_count > gap_position_;
   }
   uint64_t get_memory_bytes() const;
 
@@ -85,11 +94,13 @@ class RecentRecords {
 
   void add_table(size_t payload_bytes);
   void prepare_spare_table();
-  bool can_free_released_table() const;
+  void free_released_tables();
 
   BackgroundContext& context_;
   std::vector<Table> tables_;                                  // Oldest first. Never empty.
   std::vector<std::shared_ptr<RecentTable>> released_tables_;  // Oldest first.
+  // Resident records through this position were dropped to bound the memory. 0 if none is missing.
+  Position gap_position_;
   std::shared_ptr<RecentTable> spare_table_;
   bool is_preparing_spare_table_ = false;
 };

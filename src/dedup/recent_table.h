@@ -30,6 +30,7 @@ class RecentTable {
            end_offset_ + count_words(payload_bytes) <= log_.size();
   }
   bool is_empty() const { return record_count_ == 0; }
+  uint32_t get_record_count() const { return record_count_; }
   // Requires a record.
   Position get_last_position() const { return load_header(last_offset_).position; }
   uint64_t get_memory_bytes() const;

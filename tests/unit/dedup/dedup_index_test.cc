@@ -267,6 +267,31 @@ TEST(DedupIndexTest, ResidentRecordsNeedNoReadAfterARestart) {
   EXPECT_TRUE(is_deferred(model, 0));
 }
 
+TEST(DedupIndexTest, ResidentRecordsAreFoundIfTheyExceedTheirMemory) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const DedupOptions options = make_precise_options();
+    IndexModel model(seed, options);
+    Random& random = model.scheduler.get_random();
+    std::vector<Position> positions;  // By key number.
+    for (int step = 0; step < 100; ++step) {
+      const uint64_t record_count = step / 25 % 2 == 0 ? random.draw_log_uniform(1, 65) : 1;
+      for (uint64_t index = 0; index < record_count; ++index) {
+        model.insert(IndexModel::make_key(positions.size()), 10, /*shares_position=*/index > 0);
+        positions.push_back(model.get_last_position());
+      }
+      model.seal();
+      ASSERT_TRUE(model.wait_until_idle());
+      if (random.draw_chance(0.1)) model.restart_after_power_loss();
+      for (int check = 0; check < 5; ++check) {
+        const uint64_t number = positions.size() - random.draw_log_uniform(1, positions.size());
+        if (positions[number] + options.resident_position_count > model.get_last_position()) {
+          ASSERT_FALSE(is_deferred(model, number)) << seed << " " << step << " " << number;
+        }
+      }
+    }
+  }
+}
+
 TEST(DedupIndexTest, RestartReadsNoBlockOfARunThatAStoredFilterCovers) {
   IndexModel model(1, make_precise_options(), "/filters");
   fill_index(model, 400);
