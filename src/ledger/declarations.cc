@@ -32,6 +32,11 @@ constexpr ArgumentSpec kCounter = declare_name("counter");
 constexpr ArgumentSpec kTick = declare_integer("tick");
 constexpr ArgumentSpec kAmount{"amount", ArgumentType::kInteger, 1, kMaxInteger};
 constexpr ArgumentSpec kHoldId{"hold_id", ArgumentType::kBytes, 1, kMaxRequestIdBytes};
+constexpr ArgumentSpec kPayee{.name = "account",
+                              .minimum = 1,
+                              .maximum = Ledger::kMaxAccountNameBytes,
+                              .keyword = "TO",
+                              .may_grow_state = true};
 constexpr ArgumentSpec kForce{.name = "force",
                               .type = ArgumentType::kFlag,
                               .keyword = "FORCE",
@@ -124,7 +129,7 @@ std::vector<CommandSpec> Ledger::list_commands() const {
                     "Debits all or part of a hold, and closes it unless KEEP is given.",
                     {kHoldId,
                      kAmount,
-                     declare_name("account", "TO"),
+                     kPayee,
                      {.name = "keep", .type = ArgumentType::kFlag, .keyword = "KEEP"}}),
       declare_write(kAdjustHold, "LEDGER.ADJUSTHOLD", "Sets the amount of an open hold.",
                     {kHoldId, kAmount, kExpiresAt}),

@@ -51,10 +51,6 @@ void insert_in_order(Connection& connection, Request& request) {
                request);
 }
 
-bool may_free_memory(const Request& request) {
-  return request.spec->frees_memory && !request.connection->has_lookup_only_write;
-}
-
 }  // namespace
 
 Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
@@ -118,7 +114,6 @@ void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   connection.stream.record_arrival(connection.request_count > 1);
   if (connection.request_count == 1) {
     connection.peak_request_count = 1;
-    connection.has_lookup_only_write = false;
     connection.is_open_loop = false;
   } else if (connection.request_count > connection.peak_request_count) {
     connection.peak_request_count = connection.request_count;
@@ -210,9 +205,15 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   const size_t end_size = get_batch_size() + target_bytes;
   const size_t byte_quota =
       std::max(std::min(kMinByteQuota, target_bytes), target_bytes / ready_count_);
+  IntrusiveList<Connection, &Connection::ready_hook> skipped_connections;
   while (!connections.empty() && get_batch_size() < end_size) {
-    if (!take_requests(connections.front(), byte_quota, is_resubmission, requests)) break;
+    if (needs_other_batch_kind(connections.front().queued_requests.front())) [[unlikely]] {
+      skipped_connections.splice(skipped_connections.end(), connections, connections.begin());
+    } else if (!take_requests(connections.front(), byte_quota, is_resubmission, requests)) {
+      break;
+    }
   }
+  connections.splice(connections.begin(), skipped_connections);
   if (requests.empty()) return false;
 
   const auto awaited =
@@ -244,6 +245,7 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
     return true;
   }
   if (!joinable_requests_.empty() && join_equal_request(connection)) return true;
+  if (needs_other_batch_kind(queue.front())) return true;
   if (!has_capacity_for(queue.front())) return false;
 
   const size_t end_size = get_batch_size() + byte_quota;
@@ -259,13 +261,13 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
        queue.front().was_requeued == is_resubmission && get_batch_size() < end_size;
        ++sequence) {
     Request& request = queue.front();
+    if (needs_other_batch_kind(request)) [[unlikely]]
+      break;
     // The check of the first request included the segment's header.
     has_capacity = sequence == first_sequence || has_capacity_for(request);
     if (!has_capacity) break;
     request.state = Request::State::kSubmitted;
     request.is_in_stream = is_segment;
-    if (header_.kind == BatchKind::kLookupOnly && request.spec->is_write()) [[unlikely]]
-      connection.has_lookup_only_write = true;
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
     if (request.is_new_id)
       builder_.add_new_id_proof({.superseded_position = request.superseded_position});
@@ -385,11 +387,26 @@ void Batcher::unindex_request(Request& request) {
   if (std::exchange(request.is_joinable, false)) joinable_requests_.erase(request.bytes);
 }
 
-bool Batcher::has_capacity_for(const Request& request) const {
-  if (separates_shrinking_writes_ && request.spec->is_write() &&
-      may_free_memory(request) != (header_.kind == BatchKind::kNormal)) [[unlikely]] {
+bool Batcher::may_free_memory(const Request& request) const {
+  if (!request.spec->frees_memory ||
+      request.stream_sequence > request.connection->first_refused_sequence) {
     return false;
   }
+  ParsedCommand command;
+  CIDREL_ASSERT(commands_.decode_command(request.bytes, command));
+  for (size_t index = 0; index < request.spec->arguments.size(); ++index) {
+    if (request.spec->arguments[index].may_grow_state && command.arguments[index].is_present)
+      return false;
+  }
+  return true;
+}
+
+bool Batcher::needs_other_batch_kind(const Request& request) const {
+  return separates_shrinking_writes_ && request.spec->is_write() &&
+         may_free_memory(request) != (header_.kind == BatchKind::kNormal);
+}
+
+bool Batcher::has_capacity_for(const Request& request) const {
   // Without a submitted command, the connection's segment has no gap. In those bytes, the largest
   // command has room for its marker and for BatchAttributes::has_exact_since.
   const size_t unused_bytes = request.connection->submitted_count == 0 ? sizeof(SegmentGap) : 0;
@@ -545,9 +562,14 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply, const Bat
         fmt::format("this proxy cannot decode the leader's reply; {}", kUnknownOutcome));
   }
   record_reply(request, encoded_reply.size(), batch);
+  const bool is_refused = reply_.error.starts_with("NOSPACE");
+  if (is_refused && request.connection != nullptr) [[unlikely]] {
+    uint64_t& sequence = request.connection->first_refused_sequence;
+    sequence = std::min(sequence, request.stream_sequence);
+  }
   // In a batch group, the delayed copy is classified against a later window, where its request ID
   // may no longer collide. NOSPACE would promise that the attempt has no effect.
-  if (request.may_execute_later && reply_.error.starts_with("NOSPACE")) {
+  if (request.may_execute_later && is_refused) {
     return connections_.fail_request(
         request, "TIMEOUT",
         fmt::format("the replicas ran out of disk or memory while the command was deferred; {}",

@@ -117,6 +117,9 @@ class Batcher : private CommitListener {
   // Returns true if the first queued request now shares the reply of an equal one in flight.
   bool join_equal_request(Connection& connection);
   void unindex_request(Request& request);
+  bool may_free_memory(const Request& request) const;
+  // Than the batch being built. See `separates_shrinking_writes_`.
+  bool needs_other_batch_kind(const Request& request) const;
   bool has_capacity_for(const Request& request) const;
   // Begins a segment with the first queued request, and returns true, unless that needs none.
   bool begin_segment(Connection& connection);

@@ -47,6 +47,12 @@ void CommandDispatcher::process_input(MonotonicTime now, Connection& connection,
                                       ByteView new_input) {
   // Usually nothing is buffered, and whole commands are parsed where they were received.
   const bool is_buffered = !connection.input.empty();
+  // The client may have read every reply, so this input begins another pipeline. A paused
+  // connection has buffered input, since the proxy reads a little ahead.
+  if (!new_input.empty() && !is_buffered && connection.request_count == 0 &&
+      connection.output_bytes == 0) {
+    connection.first_refused_sequence = UINT64_MAX;
+  }
   const ByteView input = is_buffered ? ByteView(connection.input.append(new_input)) : new_input;
   const size_t consumed_size = dispatch_commands(now, connection, input);
   const ByteView remainder = connection.is_closing ? ByteView() : input.substr(consumed_size);

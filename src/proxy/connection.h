@@ -122,8 +122,9 @@ struct Connection {
   uint32_t peak_request_count = 0;
   // Its current pipeline has grown while its replies were late.
   bool is_open_loop = false;
-  // A write of its current pipeline was submitted without space, and later ones may depend on it.
-  bool has_lookup_only_write = false;
+  // The `stream_sequence` of the first write of its current pipeline that got NOSPACE. Later ones
+  // may depend on it.
+  uint64_t first_refused_sequence = UINT64_MAX;
   MonotonicTime open_loop_wait_time;  // See FlowController::record_open_loop_wait().
   MonotonicTime ready_time;           // When `ready_hook` was linked, or a command last committed.
   size_t request_bytes = 0;

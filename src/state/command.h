@@ -64,6 +64,8 @@ struct ArgumentSpec {
   uint32_t min_execution_version = 1;
   // If false, a write with this option needs the role `write`.
   bool allows_transfer_role = true;
+  // With this option a write may grow the state, so its CommandSpec::frees_memory does not apply.
+  bool may_grow_state = false;
 
   bool is_optional() const { return !keyword.empty(); }
   // Whether the canonical form has no byte for it unless it is present.
@@ -88,7 +90,7 @@ struct CommandSpec {
   bool allows_transfer_role = false;
   // A proxy refuses the command or operation while the cluster has a lower execution version.
   uint32_t min_execution_version = 1;
-  // This write usually shrinks the state, so it is still accepted while only memory is exhausted.
+  // This write never grows the state, so it is still accepted while only memory is exhausted.
   bool frees_memory = false;
 
   bool is_write() const { return kind == CommandKind::kWrite; }

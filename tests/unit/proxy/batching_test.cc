@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/metric_table.h"
 #include "unit/proxy/proxy_fixture.h"
@@ -180,16 +181,16 @@ TEST_F(BatchingTest, OnlyWritesThatFreeMemoryPassItsExhaustion) {
     const size_t first_index = get_application().batches.size();
     send_command(connect_client(), {"LEDGER.HOLD", "first", "account", "1"});
     send_command(id, {"LEDGER.RELEASE", "release", "hold"});
-    send_command(id, {"LEDGER.HOLD", "second", "account", "1"});
+    send_command(id, {"LEDGER.HOLD", "new", "account", "1"});
     // It may depend on the refused write before it.
-    send_command(id, {"LEDGER.RELEASE", "dependent", "second"});
+    send_command(id, {"LEDGER.RELEASE", "dependent", "new"});
     scheduler_.run_for(1s);
     std::vector<std::string> executed_ids;
     for (const auto& batch : std::span(get_application().batches).subspan(first_index)) {
       if (batch.header.kind == BatchKind::kNormal)
         executed_ids.insert(executed_ids.end(), batch.commands.begin(), batch.commands.end());
     }
-    EXPECT_THAT(list_batches().back(), testing::Contains("second"));
+    EXPECT_THAT(list_batches().back(), testing::Contains("dependent"));
     return executed_ids;
   };
   EXPECT_THAT(send_pipeline(/*lacks_only_memory=*/true), ElementsAre("release"));
@@ -214,6 +215,88 @@ TEST_F(BatchingTest, ReadsShareTheBatchOfWritesThatFreeMemory) {
     if (batch.header.kind == BatchKind::kNormal) command_count += batch.commands.size();
   }
   EXPECT_EQ(command_count, 40);
+}
+
+class ExhaustedMemoryTest : public BatchingTest {
+ protected:
+  ExhaustedMemoryTest() {
+    start_proxy();
+    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+      get_application(index).is_space_available = false;
+      get_application(index).lacks_only_memory = true;
+    }
+    scheduler_.run_for(2s);
+  }
+
+  // Returns the request IDs in normal batches.
+  std::vector<std::string> list_admitted_ids() {
+    scheduler_.run_for(1s);
+    std::vector<std::string> ids;
+    for (const auto& batch : get_application().batches) {
+      if (batch.header.kind == BatchKind::kNormal)
+        ids.insert(ids.end(), batch.commands.begin(), batch.commands.end());
+    }
+    return ids;
+  }
+};
+
+TEST_F(ExhaustedMemoryTest, CaptureThatMayCreateAnAccountIsRefused) {
+  send_command(connect_client(), {"LEDGER.CAPTURE", "partial", "hold", "1", "TO", "new", "KEEP"});
+  send_command(connect_client(), {"LEDGER.CAPTURE", "whole", "hold", "1", "TO", "new"});
+  send_command(connect_client(), {"LEDGER.CAPTURE", "debit", "hold", "1", "MEMO", "TO"});
+  EXPECT_THAT(list_admitted_ids(), ElementsAre("debit"));
+}
+
+TEST_F(ExhaustedMemoryTest, PipelineOfAlternatingWritesTakesFewBatches) {
+  const ConnectionId id = connect_client();
+  for (int number = 0; number < 100; ++number) {
+    send_command(id, {"LEDGER.RELEASE", fmt::format("release{}", number), "hold"});
+    send_command(id, {"LEDGER.HOLD", fmt::format("new{}", number), "account", "1"});
+  }
+  EXPECT_THAT(list_admitted_ids(), ElementsAre("release0"));
+  EXPECT_THAT(list_batches().back(), testing::Contains("release99"));
+  EXPECT_LE(list_batches().size(), 5);
+}
+
+TEST_F(ExhaustedMemoryTest, RefusalCoversTheRestOfAPausedPipelineButNotTheNextOne) {
+  const ConnectionId id = connect_client();
+  Bytes pipeline = encode_resp_command({"LEDGER.HOLD", "new", "account", "1"});
+  for (size_t number = 0; number < 3 * options_.max_pipelined_commands; ++number)
+    pipeline += encode_resp_command({"LEDGER.RELEASE", fmt::format("release{}", number), "new"});
+  send_bytes(id, pipeline);
+  EXPECT_THAT(list_admitted_ids(), testing::IsEmpty());
+  EXPECT_THAT(list_batches().back().back(),
+              fmt::format("release{}", 3 * options_.max_pipelined_commands - 1));
+  send_command(id, {"LEDGER.RELEASE", "next", "hold"});
+  EXPECT_THAT(list_admitted_ids(), ElementsAre("next"));
+}
+
+TEST_F(ExhaustedMemoryTest, AnsweredRetryRefusesNoLaterRelease) {
+  const ConnectionId id = connect_client();
+  send_command(id, {"LEDGER.HOLD", "committed", "account", "1"});
+  send_command(id, {"LEDGER.RELEASE", "release", "committed"});
+  EXPECT_THAT(list_admitted_ids(), ElementsAre("release"));
+}
+
+TEST_F(ExhaustedMemoryTest, KnownIssueRetriesBetweenReleasesTakeACommitEach) {
+  const ConnectionId id = connect_client();
+  for (int number = 0; number < 20; ++number) {
+    send_command(id, {"LEDGER.HOLD", fmt::format("committed{}", number), "account", "1"});
+    send_command(id, {"LEDGER.RELEASE", fmt::format("release{}", number), "hold"});
+  }
+  EXPECT_THAT(list_admitted_ids(), testing::SizeIs(20));
+  const size_t batch_count = list_batches().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(batch_count, 10), "batch_count");
+}
+
+TEST_F(ExhaustedMemoryTest, ConnectionsWithAlternatingWritesTakeFewBatches) {
+  for (int number = 0; number < 100; ++number) {
+    send_command(connect_client(), {"LEDGER.RELEASE", fmt::format("release{}", number), "hold"});
+    send_command(connect_client(), {"LEDGER.HOLD", fmt::format("new{}", number), "account", "1"});
+  }
+  EXPECT_THAT(list_admitted_ids(),
+              testing::AllOf(testing::SizeIs(100), testing::Each(StartsWith("release"))));
+  EXPECT_LE(list_batches().size(), 10);
 }
 
 TEST_F(BatchingTest, VoidBatchYieldsTimeoutAndIsNotResubmitted) {

@@ -59,7 +59,7 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
       batch.commands.emplace_back("deferred");
       reply.append_value(*deferral);
     } else if (command.spec->is_write() && batch.header.kind == BatchKind::kLookupOnly &&
-               command.request_id == "old") {
+               (command.request_id == "old" || command.request_id.starts_with("new"))) {
       batch.commands.emplace_back("refused");
       ReplyWriter(reply).write_error("NOSPACE the disk is full");
     } else if (command.spec->opcode == kRequestCancelOpcode && command.arguments[0].is_present) {
