@@ -281,7 +281,9 @@ void ConnectionTable::enforce_buffer_limit() {
 
 void ConnectionTable::exempt_blocked_connection() {
   if (now_ < next_exemption_time_) return;
-  if (Connection* blocked = find_blocked_connection(kStallTimeout)) {
+  Connection* blocked = find_blocked_connection(kStallTimeout);
+  if (blocked == nullptr) blocked = find_blocked_connection(kStallCheckInterval);
+  if (blocked != nullptr) {
     blocked->ignores_other_buffers = true;
     // If it never reads, it can be evicted before the next exemption.
     next_exemption_time_ = now_ + kStallTimeout + kStallCheckInterval;

@@ -44,6 +44,12 @@ class UnreadRepliesTest : public ProxyFixture {
       send_command(id, {"ECHO", Bytes(10'000, 'x')});
     return id;
   }
+  // No blocked connection is exempted from its share in the 8 s after this call.
+  void use_up_exemption() {
+    const ConnectionId id = send_pipeline_without_reading(180);
+    scheduler_.run_for(3s);
+    close_client(id);
+  }
 };
 
 TEST_F(UnreadRepliesTest, StalledClientIsClosedOnlyOnceItBlocksAnotherPipeline) {
@@ -80,8 +86,16 @@ TEST_F(UnreadRepliesTest, SmallerStalledClientsNeitherBlockALargerPipelineNorAre
   for (const ConnectionId id : smaller_ids) EXPECT_FALSE(proxy_->is_finished(id));
 }
 
-TEST_F(UnreadRepliesTest, KnownIssueStalledClientsDelayALongPipelineThatIsNotRead) {
+TEST_F(UnreadRepliesTest, StalledClientsDelayTheFirstLongPipelineBriefly) {
   for (int count = 0; count < 7; ++count) send_pipeline_without_reading(40);
+  const ConnectionId larger = send_pipeline_without_reading(180);
+  scheduler_.run_for(3s);
+  EXPECT_TRUE(clients_[larger].unsent.empty());
+}
+
+TEST_F(UnreadRepliesTest, KnownIssueStalledClientsDelayASecondLongPipelineThatIsNotRead) {
+  for (int count = 0; count < 7; ++count) send_pipeline_without_reading(40);
+  use_up_exemption();
   const ConnectionId larger = send_pipeline_without_reading(180);
   scheduler_.run_for(5s);
   const size_t unsent_bytes = clients_[larger].unsent.size();
@@ -103,6 +117,7 @@ TEST_F(UnreadRepliesTest, ExemptClientsThatNeverReadGetNoSmallerConnectionClosed
 
 TEST_F(UnreadRepliesTest, PausedPipelineResumesWhenAnotherClientLeaves) {
   const ConnectionId stalled = send_pipeline_without_reading(400);
+  use_up_exemption();
   const ConnectionId other = send_pipeline_without_reading(180);
   scheduler_.run_for(5s);
   ASSERT_FALSE(clients_[other].unsent.empty());
