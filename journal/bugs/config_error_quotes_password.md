@@ -5,4 +5,6 @@
 - **Cause:** Errors quote a value of the wrong type, and the TOML parser quotes the text at which it stops.
 - **Fix:** For `password_hash` the error names only the type, and a syntax error in a line with `password` has a fixed
   text.
-- **Test:** `ConfigTest.ErrorsQuoteNoPassword`.
+- **Later find:** The error for an inline login with a tab, a leading space or `HELLO` quoted its first 21 bytes, and `--address` quoted a URL
+  with its password. They now quote only the first word, and nothing before an `@`.
+- **Tests:** `ErrorsQuoteNoPassword`, `RefusedInlineCommandIsQuotedWithoutItsArguments` and `InvalidAddressIsQuotedWithoutItsCredentials`.

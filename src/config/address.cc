@@ -21,8 +21,12 @@ Result<HostPort> parse_host_port(std::string_view text) {
   const char* end = text.data() + text.size();
   if (colon == std::string_view::npos || !is_host_valid ||
       std::from_chars(text.data() + colon + 1, end, port).ptr != end || port == 0) {
+    // In a URL, a password precedes the '@'.
+    const size_t at_index = text.rfind('@');
     return make_error("expected host:port or [IPv6 address]:port with port 1 to 65535, got '{}'",
-                      text);
+                      at_index == std::string_view::npos
+                          ? std::string(text)
+                          : fmt::format("REDACTED{}", text.substr(at_index)));
   }
   return HostPort{std::string(host), port};
 }

@@ -64,7 +64,10 @@ Result<size_t> parse_inline(ByteView input, std::vector<ByteView>& arguments) {
   const bool has_terminator = line_feed_index != ByteView::npos || line.ends_with('\r');
   if (line.ends_with('\r')) line.remove_suffix(1);
   if (!line.empty() && !is_inline_command(line, has_terminator)) {
-    return make_header_error("a RESP array or an inline PING, INFO, AUTH or QUIT", input);
+    // A later word may be a password.
+    const size_t word_end = input.find_first_of(" \t\r\n", input.find_first_not_of(" \t"));
+    return make_header_error("a RESP array or an inline PING, INFO, AUTH or QUIT",
+                             input.substr(0, word_end));
   }
   if (line_feed_index == ByteView::npos) {
     if (start.size() < kMaxInlineBytes) return size_t{0};

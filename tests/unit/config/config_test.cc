@@ -146,6 +146,11 @@ TEST(AddressTest, ParsesHostNamesAndBothAddressFamilies) {
   }
 }
 
+TEST(ConfigTest, InvalidAddressIsQuotedWithoutItsCredentials) {
+  EXPECT_THAT(parse_host_port("redis://user:a@b@host:7400").get_error().message,
+              testing::EndsWith("got 'REDACTED@host:7400'"));
+}
+
 TEST(ConfigTest, ErrorsQuoteNoPassword) {
   for (const char* value : {"47114711", "4711.4711", "[\"4711\"]",
                             "47114711471147114711471147114711", "t4711", "4711x"}) {

@@ -57,6 +57,13 @@ TEST(RespParserTest, InlineInputIsOnlyAHealthCheckOrAnEmptyLine) {
   EXPECT_THAT(arguments, testing::ElementsAre("AUTH", "user", "password"));
 }
 
+TEST(RespParserTest, RefusedInlineCommandIsQuotedWithoutItsArguments) {
+  for (const ByteView input : {"AUTH\tsesame\n", " AUTH sesame\n", "HELLO 3 AUTH a sesame\n"}) {
+    const std::string message = parse_once(input).get_error().message;
+    EXPECT_THAT(message, testing::AnyOf(testing::EndsWith("AUTH'"), testing::EndsWith("'HELLO'")));
+  }
+}
+
 TEST(RespParserTest, SizeLimitAppliesAsSoonAsItIsAnnounced) {
   const size_t largest_size = kMaxCommandFrameBytes - ByteView("*1\r\n$1048560\r\n\r\n").size();
   EXPECT_EQ(*parse_once(encode_resp_command({Bytes(largest_size, 'x')})), kMaxCommandFrameBytes);
