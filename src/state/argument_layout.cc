@@ -50,6 +50,10 @@ void add_argument_layouts(const std::vector<CommandSpec>& commands, const std::s
       }
     }
     layouts[command_index].types = fmt::format("({})", fmt::join(words, " "));
+    // A required argument with a later version is trailing, and so not among `words`.
+    layouts.push_back(
+        {name + "_required_count",
+         std::to_string(std::ranges::count(command.arguments, false, &ArgumentSpec::is_optional))});
     add_argument_layouts(command.operations, name + "_operation_", layouts);
   }
 }
@@ -83,7 +87,11 @@ std::optional<std::string> find_layout_conflict(const ArgumentLayout& stored,
     return layout == layouts.end() ? nullptr : &*layout;
   };
   if (const ArgumentLayout* layout = find_layout(stored.name)) {
-    if (remove_version(layout->types) == remove_version(stored.types)) return std::nullopt;
+    // Another option has taken the index of one that commands may have used.
+    const bool is_replaced = get_layout_version(stored) <= enabled_version &&
+                             get_layout_version(*layout) > enabled_version;
+    if (remove_version(layout->types) == remove_version(stored.types) && !is_replaced)
+      return std::nullopt;
     return layout->types;
   }
   const size_t infix_index = stored.name.rfind(kTrailingInfix);

@@ -86,6 +86,22 @@ TEST_F(BootstrapRecordTest, RefusesAChangedRemovedOrReorderedOption) {
   EXPECT_EQ(start_replica({kKey, keep, force, ttl}), "");
 }
 
+TEST_F(BootstrapRecordTest, RefusesALaterOptionInPlaceOfARemovedOne) {
+  const ArgumentSpec force{.name = "force", .type = ArgumentType::kFlag, .keyword = "FORCE"};
+  const ArgumentSpec dry_run{
+      .name = "dry_run", .type = ArgumentType::kFlag, .keyword = "DRY", .min_execution_version = 9};
+  ASSERT_EQ(start_replica({kKey, force}, true), "");
+  EXPECT_THAT(start_replica({kKey, dry_run}), testing::HasSubstr("other arguments of a command"));
+  EXPECT_EQ(start_replica({kKey, force, dry_run}), "");
+}
+
+TEST_F(BootstrapRecordTest, RefusesAnAppendedRequiredArgument) {
+  const ArgumentSpec amount{
+      .name = "amount", .type = ArgumentType::kInteger, .maximum = 9, .min_execution_version = 9};
+  ASSERT_EQ(start_replica({kKey}, true), "");
+  EXPECT_THAT(start_replica({kKey, amount}), testing::HasSubstr("other arguments of a command"));
+}
+
 TEST_F(BootstrapRecordTest, RefusesSwappedOptionsOfOneType) {
   const ArgumentSpec from{"from", ArgumentType::kBytes, 1, 64, "FROM"};
   const ArgumentSpec to{"to", ArgumentType::kBytes, 1, 64, "TO"};
