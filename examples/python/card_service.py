@@ -2,7 +2,7 @@
 
 import sys
 
-from cidrel_client import CidrelClient, RefusedCommandError
+from cidrel_client import CidrelClient, RefusedCommandError, UnknownOutcomeError
 
 DAY_SECONDS = 86400
 HOLD_SECONDS = 7 * DAY_SECONDS
@@ -55,7 +55,7 @@ def build_refund(client: CidrelClient, event_id: bytes, capture_id: bytes, captu
     if earlier_reply and (earlier_reply[1] == b"limit_exceeded" or lacks_counter):
         try:
             limit, paid_fee = read_logged_limits(client, earlier_reply[0])
-        except RefusedCommandError as error:
+        except (RefusedCommandError, UnknownOutcomeError) as error:
             if "TRIMMED" not in str(error):
                 raise
             return ["REQUEST.GET", event_id]  # Only the reply remains.

@@ -27,6 +27,19 @@ redis.Redis.from_url = lambda url, **options: from_url(url)
 sys.path.insert(0, sys.argv[1])
 runpy.run_module("card_service", run_name="__main__")
 """
+# The connection breaks at the first LOG.READ.
+PYTHON_FAULT_LAUNCHER = """
+import redis, runpy, sys
+execute = redis.client.Pipeline.execute
+def fail_first_log_read(pipeline, **options):
+    if pipeline.command_stack[0][0][0] != "LOG.READ":
+        return execute(pipeline, **options)
+    redis.client.Pipeline.execute = execute
+    raise redis.ConnectionError()
+redis.client.Pipeline.execute = fail_first_log_read
+sys.path.insert(0, sys.argv[1])
+runpy.run_module("card_service", run_name="__main__")
+"""
 NODE_DEFAULTS_LAUNCHER = """
 const redis = require('redis');
 require.cache[require.resolve('redis')].exports =
@@ -262,6 +275,9 @@ def test_redelivered_refund_gets_its_reply_after_a_trim(service_commands, start_
     replies = deliver_exchanges(cluster, service_commands[0], exchanges)
     trim_history(cluster, 1)
     assert deliver_exchanges(cluster, service_commands[0], exchanges) == replies
+    if service_commands[0][0] == sys.executable:
+        command = [sys.executable, "-c", PYTHON_FAULT_LAUNCHER, EXAMPLES / "python"]
+        assert deliver_exchanges(cluster, command, exchanges) == replies
 
 
 def test_capture_whose_refunds_cannot_be_counted_has_no_effect(service_commands, start_cluster):
