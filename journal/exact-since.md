@@ -16,7 +16,8 @@ The executor does not know the cluster's versions, so the proxy writes its choic
 
 | Carrier | Used for | Why |
 |---|---|---|
-| The batch attribute `has_exact_since` | Both rules of `SINCE` | The first batch of any client must bound the loss. A replay of the history does not deduplicate, so it needs neither rule |
+| The batch attribute `has_exact_since` | The rules of `SINCE` | The first batch of any client must bound the loss. A replay of the history does not deduplicate, so it needs none of them |
+| The same attribute | The deferral of writes in an entry with large mutations | It came before the release of that version, and a replay of the history defers nothing |
 | `kExtensionMarker` before the command | Pinned values | The rule changes the state, and the history keeps commands but no batches. The fingerprint omits the marker, so a retry across the upgrade is the same command |
 
 A bit in the branch's program fingerprint would also reach the history. But a group can mix batches of both kinds, and old

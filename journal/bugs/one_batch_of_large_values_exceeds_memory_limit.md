@@ -10,5 +10,14 @@ to the undo and redo logs, whose buffers kept their capacity. Their sizes also h
 
 **Test.** `LargeEntryTest.RepeatedUpdatesOfLargeValuesHaveBoundedUndoAndRedoLogs`.
 
-**Still open.** An entry that changes many different large values holds about four copies of them. A bound needs each
-command to declare its mutations, so that proxies can split batches; that was not built.
+**Second fix.** An entry that changed many different large values still held about four copies of them. Once an entry has mutated 8 MiB, its
+further writes are now deferred like those that wait for a disk read, and the proxy resubmits them. That changes the order of writes, so it
+applies only to batches with [`has_exact_since`](../exact-since.md). The count omits the encoding of pinned records, which
+[differs after a rebuild](rebuild_fails_after_hold_reuses_id.md); a first draft counted it, and would have let replicas diverge.
+
+**Cost.** A pipeline of such writes takes a commit for each 8 MiB. One write is never split, so its own mutations have no bound.
+
+**Wrong guess.** That each command would have to declare its mutations.
+
+**Tests.** `EntryThatChangesManyLargeValuesDefersItsLaterWrites`, which replaces the expected failure and fails without the fix, and
+`EntryOfAnEarlierReleaseDefersNoWriteForItsSize`.

@@ -39,7 +39,7 @@ inline constexpr char kDeferrableMarker = 0;
 
 // The first byte of a reply. It differs from every ReplyShape. The proxy submits the command again.
 enum class Deferral : uint8_t {
-  kReading = 0x80,  // The leader is reading the ID's record from disk.
+  kReading = 0x80,  // The leader is reading the ID's record from disk, or the entry is full.
   kNewId,           // The ID is new. NewIdProof::superseded_position follows, unless it is 0.
   kSkipped,         // An earlier command of the stream is not settled.
 };
@@ -127,8 +127,10 @@ inline constexpr Position kUnknownIdLossPosition{UINT64_MAX};
 // attribute needs no new batch version. A control batch has no attributes.
 struct BatchAttributes {
   ProgramFingerprint program = kBuiltinProgram;  // That has logged the batch.
-  // A SINCE beyond the tail counts as 0, and the first such batch bounds an unknown loss of request
-  // IDs (kUnknownIdLossPosition) by the tail. Its tag has no value.
+  // A SINCE beyond the tail counts as 0, and one after an expired record of its ID gets FORGOTTEN.
+  // The first such batch bounds an unknown loss of request IDs (kUnknownIdLossPosition) by the
+  // tail. Deferrable writes are deferred once their entry has large mutations. Its tag has no
+  // value.
   bool has_exact_since = false;
 };
 

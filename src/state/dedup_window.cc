@@ -38,6 +38,12 @@ Position DedupWindow::get_threshold(Position known_position) const {
   return std::max(get_unforced_threshold(known_position), forced_.expiry.floor);
 }
 
+Position DedupWindow::get_lookback_position(Position known_position) const {
+  const uint64_t lookback_count = retention_.max_batch_age_commands / 2;
+  return std::max(floor_at_last_change_,
+                  get_threshold(subtract_saturating(known_position, lookback_count)));
+}
+
 Position DedupWindow::get_floor(Position tail) const {
   return std::max(get_unforced_floor(tail), forced_.expiry.floor);
 }

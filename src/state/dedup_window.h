@@ -70,6 +70,9 @@ class DedupWindow {
                                                  : FirstExpiry::kImmediate;
   }
   Position get_threshold(Position known_position) const;
+  // The index has the expired records after this position until half of `max_batch_age_commands`
+  // have followed `known_position`.
+  Position get_lookback_position(Position known_position) const;
   // The records through this position are invisible to every batch that is not void at `tail` or
   // later, so the index may drop them.
   Position get_floor(Position tail) const;

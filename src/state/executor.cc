@@ -23,13 +23,23 @@ constexpr size_t kTypicalCommandBytes = 256;
 // The results of an entry are copied from the execution thread's heap to the ordering thread's.
 constexpr uint64_t kResultCopyCount = 2;
 
+// An entry defers its further writes beyond this. A change needs a new batch attribute.
+constexpr uint64_t kMaxEntryMutationBytes = uint64_t{8} << 20;
+
+// Writes count as refused until this many that free memory have followed the last refusal.
+constexpr uint64_t kMaxRefusalAgeCommands = 1'000'000;
+
 constexpr std::string_view kNoSpaceError =
     "NOSPACE the replicas are nearly out of disk or memory; an earlier attempt may still "
     "take effect, so retry with the same request ID after a delay";
 constexpr std::string_view kReusedIdError =
     "TIMEOUT the request ID left dedup.retention_commands and was reused while this command "
     "was in flight; the outcome is unknown";
-static_assert(sizeof(ReplyShape) + std::max(kNoSpaceError.size(), kReusedIdError.size()) <=
+constexpr std::string_view kLateCancelError =
+    "TIMEOUT the command was delayed beyond half of dedup.max_batch_age_commands; the outcome is "
+    "unknown, so retry with the same request ID";
+static_assert(sizeof(ReplyShape) + std::max({kNoSpaceError.size(), kReusedIdError.size(),
+                                             kLateCancelError.size()}) <=
               kMaxWriteReplyBytes);
 
 }  // namespace
@@ -362,13 +372,9 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
     write_deferral(collision);
     return false;
   }
-  if (deduplication == Deduplication::kEnabled && may_be_forgotten(command.parsed)) {
-    const uint64_t since = command.parsed.arguments[0].integer;
-    ReplyWriter(results_).write_error(
-        fmt::format("FORGOTTEN the request ID is absent, but IDs through position {} may have "
-                    "expired or been discarded, and SINCE is {}",
-                    get_last_forgotten_position(),
-                    since > executed_.position.value ? "beyond the tail" : fmt::to_string(since)));
+  if (const auto error = deduplication == Deduplication::kEnabled ? find_since_error(command.parsed)
+                                                                  : std::nullopt) {
+    ReplyWriter(results_).write_error(*error);
     // A cancel then leaves no record, so a later copy may be answered with a later position.
     if (command.parsed.spec->is_write()) return false;
   } else if (!command.parsed.spec->is_write()) {
@@ -377,6 +383,11 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
     ReplyWriter(results_).write_error(kNoSpaceError);
   } else if (collision == Collision::kResolved) {
     write_deferral(collision);
+  } else if (transaction_.get_mutated_bytes() > kMaxEntryMutationBytes &&
+             member_->attributes.has_exact_since && batch.is_deferrable[request_index] != 0)
+      [[unlikely]] {
+    results_.append_value(Deferral::kReading);
+    return false;
   } else {
     execute_write(batch, command);
   }
@@ -390,15 +401,37 @@ Position Executor::get_last_forgotten_position() const {
                   std::min(id_loss_position_, known_position));
 }
 
-bool Executor::may_be_forgotten(const ParsedCommand& command) const {
+std::optional<std::string> Executor::find_since_error(const ParsedCommand& command) const {
   const Opcode opcode = command.spec->opcode;
-  if (opcode != kRequestGetOpcode && opcode != kRequestCancelOpcode) return false;
-  const Argument& since = command.arguments[0];
+  if ((opcode != kRequestGetOpcode && opcode != kRequestCancelOpcode) ||
+      !command.arguments[0].is_present) [[likely]] {
+    return std::nullopt;
+  }
+  const Position since{command.arguments[0].integer};
+  const bool is_exact = member_->attributes.has_exact_since;
   // No client has seen such a position in this log, so it proves nothing about the write's own.
-  const bool is_beyond_tail =
-      member_->attributes.has_exact_since && since.integer > executed_.position.value;
-  return since.is_present &&
-         (is_beyond_tail ? 0 : since.integer) < get_last_forgotten_position().value;
+  const bool is_beyond_tail = is_exact && since > executed_.position;
+  if (const Position last_position = get_last_forgotten_position();
+      (is_beyond_tail ? Position() : since) < last_position) {
+    return fmt::format(
+        "FORGOTTEN the request ID is absent, but IDs through position {} may have expired or been "
+        "discarded, and SINCE is {}",
+        last_position, is_beyond_tail ? "beyond the tail" : fmt::to_string(since.value));
+  }
+  if (!is_exact) return std::nullopt;
+  // An expired record disproves SINCE, which may be a position of a replaced log.
+  const Position lookback_position = window_.get_lookback_position(
+      std::max(member_->header.known_position, member_->trailer.deferred_position));
+  if (const Position position = transaction_.get_superseded_position();
+      position > lookback_position) {
+    return fmt::format(
+        "FORGOTTEN the request ID has expired, but was in use at position {}, although SINCE is {}",
+        position, since);
+  }
+  // An earlier copy of the batch may have answered FORGOTTEN from a record that is gone.
+  if (command.spec->is_write() && window_.get_floor(executed_.position) > lookback_position)
+    return std::string(kLateCancelError);
+  return std::nullopt;
 }
 
 void Executor::skip_command(const PreparedBatch& batch, const PreparedCommand& command) {
@@ -418,7 +451,7 @@ void Executor::skip_command(const PreparedBatch& batch, const PreparedCommand& c
     }
     const Collision collision = record ? Collision::kNone : transaction_.find_collision(key);
     if (collision == Collision::kPending || (collision == Collision::kResolved && spec.is_write() &&
-                                             !may_be_forgotten(command.parsed))) {
+                                             !find_since_error(command.parsed))) {
       write_deferral(collision);
       return finish_reply();
     }
@@ -647,12 +680,17 @@ std::optional<Bytes> Executor::propose_retention(const DedupRetention& retention
   return encode_values(BatchHeader{.kind = BatchKind::kControl}, retention);
 }
 
-std::optional<Bytes> Executor::propose_forced_expiry() const {
+std::optional<Bytes> Executor::propose_forced_expiry(bool accepts_only_shrinking_writes) const {
   const DedupRetention& retention = window_.get_retention();
   const Position tail = committed_.position;
+  const uint64_t max_refusal_age = accepts_only_shrinking_writes ? kMaxRefusalAgeCommands : 0;
+  if (!refusal_position_ || *refusal_position_ > executed_.position ||
+      executed_.position - *refusal_position_ > max_refusal_age) {
+    return std::nullopt;
+  }
   // Once a window has committed, no rollback can add a closed pin.
-  if (refusal_position_ != executed_.position || committed_.dedup_window_commands == 0 ||
-      retention.window_commands == 0 || tail.value <= retention.max_batch_age_commands ||
+  if (committed_.dedup_window_commands == 0 || retention.window_commands == 0 ||
+      tail.value <= retention.max_batch_age_commands ||
       tail.value - retention.max_batch_age_commands <= retention.window_commands) {
     return std::nullopt;
   }
@@ -662,7 +700,10 @@ std::optional<Bytes> Executor::propose_forced_expiry() const {
   ForcedExpiry expiry{threshold, min_known_position};
   if (threshold < window_.get_first_change_position())
     expiry.floor = closed_pins.limit_floor(threshold);
-  if (expiry.floor <= window_.get_floor(executed_.position)) return std::nullopt;
+  // Each expiry voids the writes in flight, so those that still run must not renew it every time.
+  const uint64_t min_gain =
+      refusal_position_ == executed_.position ? 0 : retention.window_commands / 4;
+  if (expiry.floor <= window_.get_floor(executed_.position) + min_gain) return std::nullopt;
   for (const UnpinnedRecord& record : closed_pins.get_records()) {
     if (record.pin_position <= expiry.floor && record.close_position > threshold)
       expiry.kept_records.push_back(record);

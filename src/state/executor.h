@@ -76,8 +76,9 @@ class Executor {
   // Returns a control payload, unless `retention` is in force in the executed state.
   std::optional<Bytes> propose_retention(const DedupRetention& retention) const;
   // Returns a control payload if writes are being refused for lack of space, and the retention in
-  // force would by now have expired more request IDs, had it been set earlier.
-  std::optional<Bytes> propose_forced_expiry() const;
+  // force would by now have expired more request IDs, had it been set earlier. With
+  // `accepts_only_shrinking_writes`, later writes do not show that the refusals have ended.
+  std::optional<Bytes> propose_forced_expiry(bool accepts_only_shrinking_writes = false) const;
   // Returns a control payload if the current IdPeriod should end.
   std::optional<Bytes> propose_period_end() const;
   // For a replay of the history of a state that has `window`: its writes then note each record that
@@ -159,8 +160,9 @@ class Executor {
   void execute_read(const ParsedCommand& command);
   // The current batch sees every request ID after this position, and so does each copy of it.
   Position get_last_forgotten_position() const;
-  // Whether `command` has a SINCE before that position, or one that is no position of this log.
-  bool may_be_forgotten(const ParsedCommand& command) const;
+  // Follows a lookup that has found no record. Returns the reply if `command` has a SINCE that does
+  // not prove its request ID unused.
+  std::optional<std::string> find_since_error(const ParsedCommand& command) const;
   bool has_expired_for_deferred_copy(const RequestRecord& record) const;
   void answer_from_record(const ParsedCommand& command, uint64_t fingerprint,
                           const RequestRecord& record);

@@ -25,6 +25,7 @@ void Transaction::begin_entry(Position collision_threshold) {
   undo_log_.clear();
   command_redo_offset_ = command_undo_offset_ = 0;
   compaction_bytes_ = kMinCompactionBytes;
+  mutated_bytes_ = 0;
 }
 
 void Transaction::finish_entry() {
@@ -87,6 +88,7 @@ void Transaction::finish_write(const DedupKey& key, RequestRecord& record) {
   insert_record(key, batch_->id_times[command_->begin.requests], record);
   if (!has_pinned_value_) return;
   record.has_extension_pin = has_extension_pin_;
+  mutated_bytes_ += pinned_value_.get_size();
   apply_mutation(make_pinned_key(key),
                  encode_pinned_record(record, pinned_value_.get_view(), scratch_));
 }
@@ -106,8 +108,12 @@ void Transaction::undo_command() {
 }
 
 void Transaction::apply_mutation(const TableKey& key, const std::optional<ByteView>& value) {
+  const size_t earlier_bytes = redo_log_.get_size() + undo_log_.get_size();
   table_->apply(key, Mutation::append(redo_log_, key, value), &undo_log_);
-  if (redo_log_.get_size() + undo_log_.get_size() <= compaction_bytes_) return;
+  const size_t log_bytes = redo_log_.get_size() + undo_log_.get_size();
+  // The encoding of a pinned record differs between replicas, so only its value counts.
+  if (key.space != KeySpace::kPinned) mutated_bytes_ += log_bytes - earlier_bytes;
+  if (log_bytes <= compaction_bytes_) return;
   // Each command of an entry may rewrite the same large value.
   command_redo_offset_ = compact_mutation_log(redo_log_, KeptMutation::kLast, command_redo_offset_);
   command_undo_offset_ =
@@ -196,8 +202,9 @@ void Transaction::update_pinned(ByteView request_id, ByteView value) {
   const DedupKey key = hash_request_id(request_id);
   const auto pinned = table_->find(make_pinned_key(key));
   if (!pinned) return;
-  apply_mutation(make_pinned_key(key),
-                 encode_pinned_record(decode_pinned_record(*pinned).request, value, scratch_));
+  const PinnedRecord record = decode_pinned_record(*pinned);
+  mutated_bytes_ += record.value.size() + value.size();
+  apply_mutation(make_pinned_key(key), encode_pinned_record(record.request, value, scratch_));
 }
 
 void Transaction::unpin(ByteView request_id) {
@@ -206,7 +213,8 @@ void Transaction::unpin(ByteView request_id) {
   if (!pinned) return;
   // The ID stays for a further window. Otherwise the first copy of a batch could find it pinned,
   // and the second copy find nothing and execute.
-  const RequestRecord request = decode_pinned_record(*pinned).request;
+  const auto [request, value] = decode_pinned_record(*pinned);
+  mutated_bytes_ += value.size();
   if (may_expire_ids_) {
     insert_record(key, parse_id_time(request_id), request);
   } else {

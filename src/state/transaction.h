@@ -31,6 +31,9 @@ class Transaction final : public StateWriter {
   void set_kept_records(std::span<const UnpinnedRecord> records) { kept_records_ = records; }
   ByteView get_redo_log() const { return redo_log_.get_view(); }
   ByteView get_undo_log() const { return undo_log_.get_view(); }
+  // Approximates what the entry has appended to both logs, including undone and compacted
+  // mutations. It is the same on all replicas.
+  uint64_t get_mutated_bytes() const { return mutated_bytes_; }
   // Frees both logs if they are large.
   void finish_entry();
   ClosedPins& get_closed_pins() { return closed_pins_; }
@@ -109,6 +112,7 @@ class Transaction final : public StateWriter {
   AppendBuffer redo_log_;
   AppendBuffer undo_log_;
   size_t compaction_bytes_ = 0;  // The logs are compacted when they exceed it together.
+  uint64_t mutated_bytes_ = 0;
   ClosedPins closed_pins_;
   std::span<const UnpinnedRecord> kept_records_;
 

@@ -451,7 +451,9 @@ void StorageEngine::start_checkpoint() {
 std::optional<Bytes> StorageEngine::propose_control_payload() {
   if (!has_table()) return std::nullopt;
   std::optional<Bytes> payload = executor_.propose_retention(options_.dedup_retention);
-  if (!payload) payload = executor_.propose_forced_expiry();
+  if (!payload)
+    payload =
+        executor_.propose_forced_expiry(!space_monitor_.has_space() && accepts_shrinking_writes());
   return payload ? payload : executor_.propose_period_end();
 }
 

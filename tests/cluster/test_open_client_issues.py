@@ -63,7 +63,6 @@ def append_until_expiry(client, request_id):
     wait_until(has_expired)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a SINCE carries no log_id")
 def test_since_of_a_replaced_log_cancels_no_committed_write(start_cluster, tmp_path):
     options = "--replicas", 1, "--proxies", 1, "--set=dedup.retention_commands=60"
     source = start_cluster(*options)
@@ -83,6 +82,6 @@ def test_since_of_a_replaced_log_cancels_no_committed_write(start_cluster, tmp_p
         debit_reply = client.call_command("LEDGER.DEBIT", "payment", "alice", 1)
         append_until_expiry(client, "payment")
         reply = client.call_command("REQUEST.CANCEL", "payment", "SINCE", since)
-    if isinstance(reply, list) and reply[1] == b"cancelled":
-        raise KnownIssue(f"the debit got {debit_reply}, and its cancellation {reply}")
-    assert "FORGOTTEN" in str(reply)
+        assert "FORGOTTEN" in str(reply) and f"position {debit_reply[0]}," in str(reply)
+        tail = client.call_command("LOG.TAIL")
+        assert client.call_command("REQUEST.CANCEL", "unsent", "SINCE", tail)[1] == b"cancelled"

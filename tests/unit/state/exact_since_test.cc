@@ -1,6 +1,7 @@
 // SINCE in batches with BatchAttributes::has_exact_since.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/state/ledger_executor.h"
 
@@ -32,6 +33,52 @@ TEST_F(ExactSinceTest, SinceBeyondTheTailSettlesNoIdThatMayHaveExpired) {
 TEST_F(ExactSinceTest, SinceBeyondTheTailSettlesAnIdIfNoneIsForgotten) {
   append_entries(5);
   EXPECT_EQ(execute_exact_line("REQUEST.CANCEL unsent SINCE 100"), "6 cancelled");
+}
+
+TEST_F(ExactSinceTest, SinceAfterAnExpiredUseOfTheIdSettlesNothing) {
+  set_retention(3, 100);
+  append_entries(40);
+  for (int round = 0; round < 2; ++round, commit_and_seal()) {
+    EXPECT_EQ(execute_exact_line("REQUEST.GET r1 SINCE 39"), "FORGOTTEN");
+    EXPECT_EQ(execute_exact_line("REQUEST.CANCEL r1 SINCE 39"), "FORGOTTEN");
+    EXPECT_EQ(execute_exact_line("REQUEST.GET r1"), "null");
+  }
+  EXPECT_EQ(execute_exact_line("REQUEST.CANCEL unsent SINCE 39"), "41 cancelled");
+  EXPECT_EQ(execute_line("REQUEST.CANCEL r1 SINCE 39"), "42 cancelled");
+}
+
+TEST_F(ExactSinceTest, DeferredCancelFindsAnExpiredUseOnDisk) {
+  set_retention(3, 10'000);
+  append_entries(2000);
+  commit_and_seal();
+  const SharedBytes payload =
+      build_payload(commands, {"REQUEST.CANCEL r1 SINCE 1999"}, {.known_position = get_tail()},
+                    true, {.has_exact_since = true});
+  EXPECT_THAT(execute_payload(payload), testing::ElementsAre("reading"));
+  scheduler.run_until_idle();
+  EXPECT_THAT(execute_payload(payload), testing::ElementsAre("FORGOTTEN"));
+}
+
+TEST_F(ExactSinceTest, NoCopyOfABatchCancelsAfterForgotten) {
+  set_retention(3, 20);
+  append_entries(12);
+  const SharedBytes payload =
+      build_payload(commands, {"REQUEST.CANCEL r1 SINCE 11"}, {.known_position = get_tail()}, false,
+                    {.has_exact_since = true});
+  EXPECT_THAT(execute_payload(payload), testing::ElementsAre("FORGOTTEN"));
+  for (int delay = 1; delay < 30; ++delay) {
+    append_entries(1);
+    commit_and_seal();
+    EXPECT_THAT(execute_payload(payload).at(0), testing::AnyOf("FORGOTTEN", "TIMEOUT", "void"));
+  }
+}
+
+// See journal/bugs/since_of_replaced_log_cancels_committed_write.md.
+TEST_F(ExactSinceTest, KnownIssueSinceFarAfterAnExpiredUseCancelsTheId) {
+  set_retention(3, 20);
+  append_entries(40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(execute_exact_line("REQUEST.CANCEL r1 SINCE 39"), "FORGOTTEN"),
+                          "41 cancelled");
 }
 
 TEST_F(ExactSinceTest, FirstBatchBoundsAnUnknownLossOfIds) {

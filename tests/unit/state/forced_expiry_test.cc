@@ -57,6 +57,23 @@ TEST_F(ForcedExpiryTest, ExpiresOnlyDuringNoSpaceAndKeepsTheWindowAndTheBatchAge
   EXPECT_EQ(execute_current_line("LOG.APPEND new x"), "101 ok");
 }
 
+TEST_F(ForcedExpiryTest, WritesThatFreeMemoryDoNotPostponeIt) {
+  append_entries(100);
+  set_retention(10, 20);
+  EXPECT_EQ(executor.propose_forced_expiry(/*accepts_only_shrinking_writes=*/true), std::nullopt);
+  execute_payload(build_current_batch({"LOG.APPEND refused x"}, BatchKind::kLookupOnly));
+  execute_current_line("LEDGER.RELEASE first hold");
+  commit_and_seal();
+  EXPECT_EQ(executor.propose_forced_expiry(), std::nullopt);
+  const std::optional<Bytes> payload = executor.propose_forced_expiry(true);
+  ASSERT_TRUE(payload);
+  execute_payload(std::make_shared<const Bytes>(*payload));
+  execute_current_line("LEDGER.RELEASE second hold");
+  commit_and_seal();
+  EXPECT_EQ(executor.get_committed().dedup_floor, Position{71});
+  EXPECT_EQ(executor.propose_forced_expiry(true), std::nullopt);
+}
+
 TEST_F(ForcedExpiryTest, WindowThatWasAlwaysInForceNeedsNone) {
   set_retention(10, 20);
   append_entries(100);

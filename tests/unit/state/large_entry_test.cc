@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/state/ledger_executor.h"
@@ -58,7 +57,9 @@ struct BitmapExecutor {
   LedgerExecutor environment;
   BitmapStore store;
   CommandTable commands{store};
-  Executor executor{commands, environment.hasher, environment.index};
+  DedupIndex dedup_index{DedupOptions(), environment.file_system, "/index",
+                         environment.runner_factory, 2};
+  Executor executor{commands, environment.hasher, dedup_index};
 };
 
 TEST(LargeEntryTest, RepeatedUpdatesOfLargeValuesHaveBoundedUndoAndRedoLogs) {
@@ -77,12 +78,43 @@ TEST(LargeEntryTest, RepeatedUpdatesOfLargeValuesHaveBoundedUndoAndRedoLogs) {
   EXPECT_EQ(builder.table.get_hash(), executor.get_table().get_hash());
 }
 
-// An expected failure: see journal/bugs/one_batch_of_large_values_exceeds_memory_limit.md.
-TEST(LargeEntryTest, KnownIssueEntryThatChangesManyLargeValuesHoldsCopiesOfAll) {
-  BitmapExecutor state(300);
-  ASSERT_TRUE(state.execute_updates({1}, 0, 300));
-  const uint64_t speculative_bytes = state.executor.get_speculative_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(speculative_bytes, 10U << 20), "speculative_bytes");
+// Returns the replies to a pipeline of updates from `first_offset` to `end_offset`.
+Lines execute_pipeline(BitmapExecutor& state, int first_offset, int end_offset,
+                       const BatchAttributes& attributes) {
+  BatchBuilder builder(attributes);
+  builder.begin_segment({.stream_id = 1, .first_sequence = static_cast<uint64_t>(first_offset)});
+  for (int offset = first_offset; offset < end_offset; ++offset) {
+    builder.add_command(*state.commands.find_command("BITMAP.SET"),
+                        *encode_line(state.commands, fmt::format("BITMAP.SET id{0} {0}", offset)));
+    builder.mark_deferrable();
+  }
+  builder.end_segment();
+  Bytes results;
+  EXPECT_TRUE(state.executor.execute({state.executor.get_executed().point.index + 1},
+                                     std::make_shared<const Bytes>(builder.finish({})), &results));
+  return format_results(state.commands, results);
+}
+
+TEST(LargeEntryTest, EntryThatChangesManyLargeValuesDefersItsLaterWrites) {
+  constexpr int kCount = 300;
+  BitmapExecutor state(kCount);
+  TableBuilder builder;
+  for (int offset = 0, entry_count = 0; offset < kCount; ++entry_count) {
+    ASSERT_LT(entry_count, 20);
+    for (const std::string& reply :
+         execute_pipeline(state, offset, kCount, {.has_exact_since = true})) {
+      if (reply == "reading" || reply == "skipped") continue;
+      ASSERT_EQ(reply, fmt::format("{} ok", ++offset));
+    }
+    EXPECT_EQ(state.executor.get_executed().position.value, offset);
+    EXPECT_LT(state.executor.get_speculative_bytes(), 10U << 20);
+    state.executor.commit(state.executor.get_executed().point.index, builder);
+  }
+}
+
+TEST(LargeEntryTest, EntryOfAnEarlierReleaseDefersNoWriteForItsSize) {
+  BitmapExecutor state(100);
+  EXPECT_EQ(execute_pipeline(state, 0, 100, {}).back(), "100 ok");
 }
 
 }  // namespace
