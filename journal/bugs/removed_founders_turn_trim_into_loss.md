@@ -2,5 +2,9 @@
 
 - **Found by:** an independent tester (a model), on real processes.
 - **Symptom:** `LOG.READ` gave `ERR` instead of `TRIMMED`, and a backup failed.
-- **Cause:** A replica that waits for a learner's history keeps its peers' trim only in memory, and the members that had trimmed were removed.
-- **Fix:** Open; none was tried. It is in `docs/known-issues.md`, and has no test.
+- **Cause:** A replica that waits for a learner's history kept its peers' trim only in memory, and the members that had trimmed were removed.
+- **Fix:** It stores the trim in `history/deferred-trim` before it is ready. What remains of it follows from the oldest segment, so
+  the repair no longer resets it. `verify` and `restore` read it too.
+- **Rejected:** A field in `bounds`, which 0.4.0 would call malformed after a rollback.
+- **Test:** `TrimOutlastsTheRemovalOfItsVoterAndARestart`, which fails if the file is not loaded. The tester's steps on seven replica
+  processes gave `ERR` before the fix, and `TRIMMED` and a backup after it.

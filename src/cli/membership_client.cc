@@ -5,6 +5,7 @@
 #include <sstream>
 #include <thread>
 
+#include "cli/history_verification.h"
 #include "clock/software_clock.h"
 #include "config/member_config.h"
 #include "node/fault_injector.h"
@@ -123,7 +124,7 @@ std::vector<nlohmann::json> MembershipClient::fetch_statuses(
   return fetch_node_statuses(*client_, list_member_configs(config_, members), kStatusTimeout);
 }
 
-Status MembershipClient::prepare_voters(const Membership& next, bool allows_absent_voters) const {
+Status MembershipClient::prepare_voters(const Membership& next, bool allows_absent_voters) {
   const size_t max_absent_count = allows_absent_voters ? next.voters.size() / 2 : 0;
   // An unreachable member must not block its own removal.
   std::vector<Member> removed = membership_.list_members();
@@ -131,6 +132,12 @@ Status MembershipClient::prepare_voters(const Membership& next, bool allows_abse
     return next.find_member(member.name) || !is_node_reachable(fetch_statuses({member}).front());
   });
   Status status = wait_until_ready(next.voters, max_absent_count, list_member_names(removed));
+  // A removed member may have the only intact copy of a block that no voter has read lately.
+  if (status && !removed.empty() && !std::exchange(has_verified_histories_, true)) {
+    status = verify_voter_histories(*client_, list_member_configs(config_, next.voters));
+    if (status)
+      status = wait_until_ready(next.voters, max_absent_count, list_member_names(removed));
+  }
   if (status && next.list_voter_slots() != membership_.list_voter_slots()) {
     status =
         check_voters_are_reachable(*client_, config_, next.voters, next.voters, max_absent_count);

@@ -27,8 +27,9 @@ class MembershipClient {
 
   std::vector<nlohmann::json> fetch_statuses(const std::vector<Member>& members) const;
   // Waits until the voters of `next` have the log and the history. With `allows_absent_voters`, a
-  // minority of them may be unreachable, or make no progress.
-  Status prepare_voters(const Membership& next, bool allows_absent_voters) const;
+  // minority of them may be unreachable, or make no progress. If `next` lacks a reachable member,
+  // they first verify their history, once.
+  Status prepare_voters(const Membership& next, bool allows_absent_voters);
   // Commits the seal that begins `next`, and waits until its reachable voters serve. A majority
   // suffices with `allows_absent_voters`, or if the voters stay the same.
   Status commit_change(Membership next, bool allows_absent_voters = false);
@@ -51,6 +52,7 @@ class MembershipClient {
   Config config_;
   std::unique_ptr<AdminClient> client_;
   Membership membership_;
+  bool has_verified_histories_ = false;
 };
 
 }  // namespace cidrel

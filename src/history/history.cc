@@ -8,6 +8,7 @@
 #include "history/archive/archive_reader.h"
 #include "history/archive/fork_audit.h"
 #include "history/history_writer.h"
+#include "history/jobs/archive_copy_verifier.h"
 #include "history/jobs/archiver.h"
 #include "history/jobs/background_job.h"
 #include "history/jobs/history_repair.h"
@@ -40,21 +41,23 @@ std::shared_ptr<GuardedStore> create_guarded_store(const HistoryEnvironment& env
 }
 
 // With an outdated configuration, a replica would trim entries that its archive never gets.
-Status check_archive_change(const HistoryEnvironment& environment, const ArchiveOptions& options,
-                            const SegmentCatalog& catalog) {
+// Returns the copy if the archive has moved.
+Result<std::optional<ArchiveCopy>> check_archive_change(const HistoryEnvironment& environment,
+                                                        const ArchiveOptions& options,
+                                                        const SegmentCatalog& catalog) {
   const std::string& location = catalog.get_archive_location();
-  if (location.empty() || location == options.abandoned_location) return {};
-  Status status = make_error("the configuration has no archive");
+  if (location.empty() || location == options.abandoned_location) return std::nullopt;
+  Result<ArchiveCopy> copy = make_error("the configuration has no archive");
   if (environment.archive_store) {
     const HistoryArchive archive(environment.archive_store, environment.cluster_id);
-    if (archive.get_location() == location) return {};
-    status = check_archive_copy(archive, catalog.get_summary(), options.has_expiry);
+    if (archive.get_location() == location) return std::nullopt;
+    copy = check_archive_copy(archive, catalog.get_summary(), options.has_expiry);
   }
-  if (status) return {};
+  if (copy) return std::optional(*std::move(copy));
   return make_error(
       "this replica archives to {}, but {}; correct the configuration, copy the archive, or set "
       "log.abandoned_archive = {:?}",
-      location, status.get_error().message, location);
+      location, copy.get_error().message, location);
 }
 
 constexpr std::string_view kArchiveLocationMethod = "history.archive_location";
@@ -142,7 +145,13 @@ class OpenHistory final : public History {
     }
     catalog_.set_log_prefix(prefix);
     CIDREL_RETURN_IF_ERROR(catalog_.load(/*is_strict=*/false));
-    CIDREL_RETURN_IF_ERROR(check_archive_change(environment, options_.archive, catalog_));
+    CIDREL_ASSIGN_OR_RETURN(const std::optional<ArchiveCopy> moved,
+                            check_archive_change(environment, options_.archive, catalog_));
+    // truncate() records the new location, after which no start detects the move.
+    if (archive_) {
+      CIDREL_ASSIGN_OR_RETURN(copy_verifier_, ArchiveCopyVerifier::open(*archive_, catalog_, moved,
+                                                                        options_, runner_factory_));
+    }
     CIDREL_RETURN_IF_ERROR(staging_.load());
     const std::string& abandoned = options_.archive.abandoned_location;
     CIDREL_RETURN_IF_ERROR(catalog_.truncate(
@@ -306,6 +315,7 @@ class OpenHistory final : public History {
           std::min(wake_time, archiver_->poll(now, get_durable_position(), get_last_position()));
       archive_reader_->expire_outcomes(now);
     }
+    if (copy_verifier_) wake_time = std::min(wake_time, copy_verifier_->poll(now));
     if (audit_ && audit_->is_requested() && is_due(get_audit_job())) {
       get_audit_job().start_step([this](TaskRunner& runner) -> Result<bool> {
         CIDREL_RETURN_IF_ERROR(audit_->run_audit(runner));
@@ -339,6 +349,9 @@ class OpenHistory final : public History {
                                catalog_.get_hasher());
     if (!page) return page;
     page->last_position = last_position;
+    if (request.needs_hashes && request.max_count == 0) {
+      if (const auto hash = find_stored_hash(request.from - 1)) page->request_hashes = {*hash};
+    }
     if (!page->is_trimmed || page->retention_bytes == 0)
       page->retention_bytes = options_.retention_bytes;
     page->branches = get_branches({request.from, request.from + page->entry_count - 1});
@@ -370,6 +383,15 @@ class OpenHistory final : public History {
       if (is_discarding_) return make_error("the history is being discarded");
       return repair_.handle_absence_request(request);
     });
+    registry.register_method(kHistoryVerifyMethod, [this](ByteView request) -> Result<Bytes> {
+      if (is_discarding_) return make_error("the history is being discarded");
+      const std::optional<PositionRange> range = decode_value<PositionRange>(request);
+      if (!range || range->get_count() == 0 || range->last > kMaxPosition)
+        return make_error("malformed {} request", kHistoryVerifyMethod);
+      CIDREL_ASSIGN_OR_RETURN(const Position next,
+                              catalog_.verify_blocks(*range, kMaxHistoryPageBytes));
+      return encode_values(next);
+    });
   }
 
   uint64_t get_lost_count() const override { return repair_.get_lost_count(); }
@@ -393,11 +415,14 @@ class OpenHistory final : public History {
   std::vector<ReplicaIndex> list_possible_holders() const override {
     return repair_.list_possible_holders();
   }
+  std::string describe_unverified_archive() const override {
+    return copy_verifier_ ? copy_verifier_->describe_progress() : "";
+  }
   Position get_orphaned_position() const override { return orphans_.get_orphaned_position(); }
   // A proxy takes earlier positions for unreadable, and the archive may have any of them.
   Position get_oldest_position() const override {
     return archive_ ? Position{1}
-                    : std::max(catalog_.get_first_position(), repair_.get_deferred_trim_end());
+                    : std::max(catalog_.get_first_position(), catalog_.get_deferred_trim().end);
   }
   std::optional<PositionRange> find_archived_range() const override {
     if (!archive_) return std::nullopt;
@@ -529,6 +554,14 @@ class OpenHistory final : public History {
         request, catalog_.get_hasher());
   }
 
+  // It does not need the entry at `position`, which a checkpoint or a damaged segment may end with.
+  std::optional<Hash128> find_stored_hash(Position position) const {
+    if (const auto point = catalog_.find_hash_point(position); point && point->position == position)
+      return point->hash;
+    const std::optional<CatalogEntry> segment = catalog_.find_at_or_after(position);
+    return segment && segment->range.last == position ? segment->last_hash : std::nullopt;
+  }
+
   HistorySource get_source() {
     return [this](const HistoryReadRequest& request) { return read(request); };
   }
@@ -589,12 +622,12 @@ class OpenHistory final : public History {
     }
     // With the peers' limit in the page, its readers wait for the other members too. A proxy, which
     // cannot wait, must not tell its client that the entry is trimmed.
-    if (const Position end = repair_.get_deferred_trim_end();
+    if (const auto [end, retention_bytes] = catalog_.get_deferred_trim();
         request.can_wait && request.from < end) {
       return HistoryPage{.is_trimmed = true,
                          .oldest_position = end,
                          .dropped_position = end - 1,
-                         .retention_bytes = repair_.get_deferred_trim_limit()};
+                         .retention_bytes = retention_bytes};
     }
     if (!is_trimmed) return make_missing_error(request, page.get_error());
     return HistoryPage{.is_trimmed = true,
@@ -729,6 +762,7 @@ class OpenHistory final : public History {
   std::optional<BackgroundJob> audit_job_;
   StagingDownload download_;
   std::optional<Archiver> archiver_;
+  std::unique_ptr<ArchiveCopyVerifier> copy_verifier_;
 };
 
 }  // namespace

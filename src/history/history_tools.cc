@@ -157,7 +157,11 @@ Result<HistorySource> open_history_directory(FileSystem& file_system, const std:
   catalog->set_log_prefix(prefix);
   if (mode == DirectoryReadMode::kOrphans) catalog->select_orphans();
   CIDREL_RETURN_IF_ERROR(catalog->load(/*is_strict=*/true, skips_damaged_metadata));
-  const CatalogSummary summary = catalog->get_summary();
+  CatalogSummary summary = catalog->get_summary();
+  if (mode != DirectoryReadMode::kOrphans) {
+    summary.first_position = std::max(summary.first_position, catalog->get_deferred_trim().end);
+    summary.last_position = std::max(summary.last_position, summary.first_position - 1);
+  }
   return bound_source(
       [log, catalog, summary](const HistoryReadRequest& request) -> Result<HistoryPage> {
         if (request.from >= summary.first_position) return catalog->read(request);

@@ -35,8 +35,10 @@ void add_history_fields(const History& history, nlohmann::json& status) {
   if (history.is_lost(gap->first)) {
     status["reason"] = "every replica's log lacks " + description;
   } else if (!holders.empty()) {
-    status["reason"] = fmt::format("the voters lack {}; start or remove {}, which may have them",
-                                   description, fmt::join(holders, ", "));
+    status["reason"] = fmt::format(
+        "the voters lack {}, which {} may have; start that member, and remove it only if its disk "
+        "is lost",
+        description, fmt::join(holders, ", "));
   } else {
     status["reason"] = "the replica has yet to check the archive for " + description;
   }
@@ -95,6 +97,8 @@ std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
     return fmt::format("the replica has yet to copy {} older log entries from its peers{}", count,
                        format_remaining_time(node_.get_history().estimate_backfill_time()));
   }
+  if (std::string progress = node_.get_history().describe_unverified_archive(); !progress.empty())
+    return progress;
   // Otherwise a rolling restart could leave no replica that can execute.
   if (!node_.get_application().is_state_loaded()) {
     const std::string& progress = node_.get_application().describe_load();

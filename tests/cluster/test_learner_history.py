@@ -9,6 +9,7 @@ import pytest
 
 from harness import BINARY, wait_until
 from test_log_identity import append_entries, read_request_ids
+from test_salvage import flip_bit
 
 VOTERS = ["replica-0", "replica-1", "replica-2"]
 LEARNER = "replica-3"
@@ -31,7 +32,7 @@ def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster,
     for name in VOTERS + ["proxy-0"]:
         cluster.start_node(name)
     cluster.wait_until_ready(*VOTERS, "proxy-0")
-    wait_until(lambda: f"start or remove {LEARNER}" in cluster.get_node_status(VOTERS[0])["reason"])
+    wait_until(lambda: f"{LEARNER} may have; start" in cluster.get_node_status(VOTERS[0])["reason"])
 
     # The learner answers the command, but not the voters.
     cluster.run_with_config("fault", "partition", ",".join(VOTERS), LEARNER, check=False)
@@ -55,6 +56,20 @@ def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster,
         cluster.inject_fault("heal")
         errors = removal.stderr.read()
         assert removal.wait() == 0, errors
+    assert read_request_ids(cluster) == request_ids
+
+
+def test_removal_waits_for_the_repair_of_an_unread_corrupt_block(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set", "log.always_compress=true",
+                            "--set", "log.segment_bytes=65536")
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    request_ids = append_entries(cluster, "entry", 2000)
+    wait_until(lambda: cluster.get_metric("replica-0", "history_segments") > 1 and
+               cluster.get_node_status("replica-1")["commit_position"] == len(request_ids))
+    cluster.wait_until_ready()
+    flip_bit(min((cluster.get_data_directory("replica-0") / "history").glob("*.segment")), 100)
+    cluster.run_with_config("member", "remove", "replica-1")
     assert read_request_ids(cluster) == request_ids
 
 

@@ -183,8 +183,8 @@ Error ArchiveChecker::make_conflict_error(Position position) const {
       archive_.get_location(), position);
 }
 
-Status check_archive_copy(const HistoryArchive& archive, const CatalogSummary& summary,
-                          bool has_expiry) {
+Result<ArchiveCopy> check_archive_copy(const HistoryArchive& archive, const CatalogSummary& summary,
+                                       bool has_expiry) {
   std::vector<uint64_t> ids{summary.archived_log_id.value_or(0)};
   if (!summary.archived_log_id) {
     CIDREL_ASSIGN_OR_RETURN(ids, archive.list_log_ids());
@@ -200,7 +200,8 @@ Status check_archive_copy(const HistoryArchive& archive, const CatalogSummary& s
       range.first = std::max(range.first, std::min(dropped_position + 1, range.last));
     }
     CIDREL_ASSIGN_OR_RETURN(const auto gap, archive.find_undeclared_gap(forks, range, nullptr));
-    if (!gap) return {};
+    if (!gap)
+      return ArchiveCopy{archive.get_location(), id, {range.first, summary.first_position - 1}};
     declaration = ArchiveFork::create_declaration(ForkKind::kAbsentRange, id, *gap);
   }
   return make_error("{} lacks position {} of its log (if the old archive lacks it too, run {})",

@@ -70,8 +70,16 @@ class ArchiveChecker {
   TaskRunnerFactory& runner_factory_;
 };
 
-// Fails unless `archive` has the entries that `summary` counts as archived. Blocks.
-Status check_archive_copy(const HistoryArchive& archive, const CatalogSummary& summary,
-                          bool has_expiry);
+// The entries of a moved archive that this replica has trimmed, and so cannot compare.
+struct ArchiveCopy {
+  std::string location;
+  uint64_t log_id = 0;
+  PositionRange range;
+  CIDREL_FIELDS(location, log_id, range)
+};
+
+// Fails unless `archive` lists the entries that `summary` counts as archived. Blocks.
+Result<ArchiveCopy> check_archive_copy(const HistoryArchive& archive, const CatalogSummary& summary,
+                                       bool has_expiry);
 
 }  // namespace cidrel

@@ -262,21 +262,32 @@ Result<bool> ArchiveReader::may_be_expired_gap(const ArchiveForks& forks, Positi
   CIDREL_ASSIGN_OR_RETURN(const Position previous,
                           archive_.find_last_position_before(forks, position, runner));
   if (previous == Position()) return true;
+  CIDREL_ASSIGN_OR_RETURN(const HistoryPage page, download_entry(forks, previous, runner));
+  if (!may_have_expired(page)) return false;
+  // An object is uploaded after its last entry.
+  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, Position{1}, runner));
+  if (objects.empty()) return true;
+  CIDREL_ASSIGN_OR_RETURN(const HistoryPage oldest_page,
+                          download_entry(forks, objects.front().range.last, runner));
+  return !expires_before(oldest_page, page);
+}
+
+Result<HistoryPage> ArchiveReader::download_entry(const ArchiveForks& forks, Position position,
+                                                  TaskRunner* runner) const {
   const auto read_entry = [&](const ArchiveObject& object) -> Result<HistoryPage> {
     const auto file = std::make_shared<ObjectFile>(archive_.get_store(), object.key);
     file->set_runner(runner);
     CIDREL_RETURN_IF_ERROR(file->download_index());
     CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader, archive_.open_object(file, object));
-    return reader.read({previous, 1});
+    return reader.read({position, 1});
   };
-  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, previous, runner));
+  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, position, runner));
   for (const ArchiveObject& object : objects) {
-    if (!object.range.contains(previous)) continue;
-    const Result<HistoryPage> page = read_entry(object);
-    if (page) return may_have_expired(*page);
-    if (!indicates_unreadable_entry(page.get_error())) return page.get_error();
+    if (!object.range.contains(position)) continue;
+    Result<HistoryPage> page = read_entry(object);
+    if (page || !indicates_unreadable_entry(page.get_error())) return page;
   }
-  return true;
+  return HistoryPage();
 }
 
 std::vector<ArchiveReader::ListedObject> ArchiveReader::find_objects(Position position) {

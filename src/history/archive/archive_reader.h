@@ -74,9 +74,13 @@ class ArchiveReader {
   // For a `gap` from the requested position to the next object. Returns a trimmed page, or fails.
   Result<HistoryPage> explain_gap(const ArchiveForks& forks, PositionRange gap,
                                   TaskRunner* runner) const;
-  // False if the archived entry before the missing `position` is too recent.
+  // False if the archived entry before the missing `position` is too recent, or if the oldest
+  // object would have expired first.
   Result<bool> may_be_expired_gap(const ArchiveForks& forks, Position position,
                                   TaskRunner* runner) const;
+  // The page is empty if no object with `position` is readable.
+  Result<HistoryPage> download_entry(const ArchiveForks& forks, Position position,
+                                     TaskRunner* runner) const;
   std::vector<ListedObject> find_objects(Position position);
   void add_objects(const std::vector<ArchiveObject>& objects, const Download& download);
   // Chooses consecutive blocks that nobody has or loads, and assigns them to `loader`. Returns none

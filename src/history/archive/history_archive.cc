@@ -19,6 +19,8 @@ constexpr size_t kListCount = 100;
 constexpr size_t kMaxForkCount = 100'000;
 // One day, less an hour for the errors of the proxies' and this host's clocks.
 constexpr Duration kMinExpiryAge = 23h;
+// A store deletes a day's objects in any order, and may take another day for that.
+constexpr Duration kMaxExpiryReordering = 48h;
 constexpr Duration kTimeMarkInterval = 1h;
 
 std::string format_key(std::string_view directory, PositionRange range) {
@@ -117,6 +119,18 @@ bool may_have_expired(const HistoryPage& page) {
   HistoryEntry entry;
   return !ByteReader(page.entries).read(entry) ||
          entry.wall_time_us <= (read_wall_time() - kMinExpiryAge) / 1us;
+}
+
+bool expires_before(const HistoryPage& earlier, const HistoryPage& later) {
+  HistoryEntry earlier_entry;
+  HistoryEntry later_entry;
+  if (!ByteReader(earlier.entries).read(earlier_entry) ||
+      !ByteReader(later.entries).read(later_entry)) {
+    return false;
+  }
+  // A proxy's clock may have given any time.
+  return later_entry.wall_time_us > 0 &&
+         earlier_entry.wall_time_us < later_entry.wall_time_us - kMaxExpiryReordering / 1us;
 }
 
 std::string HistoryArchive::get_log_directory(uint64_t log_id) const {

@@ -43,6 +43,9 @@ std::string format_declaration_command(const ArchiveFork& declaration);
 // Whether a lifecycle rule can have deleted an object with the first entry of `page`. Such a rule
 // counts whole days from the upload, which follows the entry's time.
 bool may_have_expired(const HistoryPage& page);
+// Whether every such rule deletes an object that ends with the first entry of `earlier` before any
+// object that follows the first entry of `later`. False if a page is empty.
+bool expires_before(const HistoryPage& earlier, const HistoryPage& later);
 
 // The layout of one cluster's segments in an object store; see docs/archive.md. There is no index:
 // one short listing finds the segment of a position. Ranges may overlap, since any replica may

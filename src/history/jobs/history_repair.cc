@@ -36,6 +36,17 @@ bool is_within_limit(const HistoryOptions& options, uint64_t retention_bytes) {
   return options.retention_bytes > 0 && options.retention_bytes <= retention_bytes;
 }
 
+// Returns the request hash through `position`. `source` may lack the entries on both sides of it.
+std::optional<Hash128> read_stored_hash(const HistorySource& source, Position position) {
+  for (const auto& [from, max_count] :
+       {std::pair(position, 1U), std::pair(position + 1, 1U), std::pair(position + 1, 0U)}) {
+    const Result<HistoryPage> page = source(
+        {.from = from, .max_count = max_count, .is_archive_allowed = false, .needs_hashes = true});
+    if (page && !page->request_hashes.empty()) return page->request_hashes[position + 1 - from];
+  }
+  return std::nullopt;
+}
+
 Error make_lost_error(Position position) {
   return {fmt::format("no replica has an intact copy of position {}", position), ENODATA};
 }
@@ -73,7 +84,6 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   if (!result || *result) return result;
   Position from = std::max(catalog_.get_summary().first_position, backfill_end + 1);
   uint64_t lost_count = 0;
-  Position deferred_trim_end;
   std::vector<Gap> gaps;
   std::vector<PositionRange> absent_ranges;
   // A range that no source has must not hold up the ranges after it.
@@ -89,7 +99,6 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
       if (has_adopted && !*has_adopted) absent_ranges.push_back(missing->range);
     }
     if (repaired) {
-      if (missing->range.first < deferred_trim_end_.load()) deferred_trim_end_ = Position();
       const std::scoped_lock lock(gaps_mutex_);
       std::erase_if(gaps_,
                     [&](const Gap& gap) { return gap.range.contains(missing->range.first); });
@@ -103,15 +112,18 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
                                                            : Gap{unavailable};
     // A damaged segment is only replaced as a whole.
     if (missing->is_damaged && gap.range.get_count() > 0) gap.range = missing->range;
+    lost_count += gap.range.get_count();
     if (repaired.get_error().error_number == ENODATA && !missing->is_damaged &&
         gap.range.contains(catalog_.get_first_position())) {
-      deferred_trim_end = find_deferred_trim_end(gap.range);
+      // Without the record, this replica is not ready, so its peers cannot be removed.
+      if (const Status recorded = record_deferred_trim(gap.range); !recorded) {
+        result = recorded.get_error();
+        lost_count -= gap.range.get_count();
+      }
     }
     from = gap.range.get_count() > 0 ? gap.range.last + 1 : end;
-    lost_count += gap.range.get_count();
     gaps.push_back(gap);
   }
-  deferred_trim_end_ = deferred_trim_end;
   lost_count_ = lost_count;
   const std::scoped_lock lock(gaps_mutex_);
   gaps_ = std::move(gaps);
@@ -119,18 +131,18 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   return result;
 }
 
-Position HistoryRepair::find_deferred_trim_end(PositionRange range) {
+Status HistoryRepair::record_deferred_trim(PositionRange range) {
   if (checker_ != nullptr || peers_.list_other_members().empty()) return {};
   const Result<HistoryPage> report =
       read_from_peers({.from = range.first, .max_count = 1, .is_archive_allowed = false},
                       /*unresponsive_mask=*/0, /*gap_peers=*/nullptr, /*awaits_members=*/false);
   if (!report || !report->is_trimmed) return {};
-  deferred_trim_limit_ = report->retention_bytes;
-  return std::min({report->oldest_position, report->dropped_position + 1, range.last + 1});
+  return catalog_.set_deferred_trim(
+      {std::min({report->oldest_position, report->dropped_position + 1, range.last + 1}),
+       report->retention_bytes});
 }
 
 void HistoryRepair::clear_gaps() {
-  deferred_trim_end_ = Position();
   lost_count_ = 0;
   const std::scoped_lock lock(gaps_mutex_);
   gaps_.clear();
@@ -471,27 +483,18 @@ bool HistoryRepair::is_member_history_proven(ReplicaIndex member, Position posit
   }
   // A state transfer stages the entries, and its checkpoint's hash checks them afterwards.
   if (!anchor) return true;
-  const auto create_request = [](Position from) {
-    return HistoryReadRequest{
-        .from = from, .max_count = 1, .is_archive_allowed = false, .needs_hashes = true};
+  const HistorySource source = [&](const HistoryReadRequest& request) {
+    return read_history_from_replica(client_, member, request);
   };
-  const auto has_hashes = [](const Result<HistoryPage>& page) {
-    return page && !page->request_hashes.empty();
-  };
-  // The member may lack the entry on either side of the anchor.
-  for (const uint64_t offset : {0U, 1U}) {
-    const auto page =
-        read_history_from_replica(client_, member, create_request(anchor->position + offset));
-    if (has_hashes(page)) return page->request_hashes[1 - offset] == anchor->hash;
-  }
-  const auto end = read_history_from_replica(client_, member, create_request(kMaxPosition));
-  const Result<HistoryPage> own_end = own_source_(create_request(kMaxPosition));
+  if (const auto hash = read_stored_hash(source, anchor->position)) return *hash == anchor->hash;
+  const HistoryReadRequest end_request{kMaxPosition, 1};
+  const Result<HistoryPage> end = source(end_request);
+  const Result<HistoryPage> own_end = own_source_(end_request);
   if (!end || !own_end) return false;
   const Position last = std::min(end->last_position, own_end->last_position);
   if (last < position) return false;
-  const auto page = read_history_from_replica(client_, member, create_request(last));
-  const Result<HistoryPage> own_page = own_source_(create_request(last));
-  return has_hashes(page) && own_page && page->request_hashes == own_page->request_hashes;
+  const std::optional<Hash128> hash = read_stored_hash(source, last);
+  return hash && hash == read_stored_hash(own_source_, last);
 }
 
 bool HistoryRepair::has_proven_entries(ReplicaIndex member, const HistoryReadRequest& request,

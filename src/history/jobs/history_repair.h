@@ -72,11 +72,6 @@ class HistoryRepair {
   std::optional<PositionRange> find_lost_range(Position position) const;
   // The same, if the other members have confirmed it too.
   std::optional<PositionRange> find_range_lost_by_all_members(Position position) const;
-  // The peers have trimmed the start of the catalog before this position, and only a member that
-  // does not answer may have it. 0 without such a gap.
-  Position get_deferred_trim_end() const { return deferred_trim_end_; }
-  // The peers' limit that has caused that trim.
-  uint64_t get_deferred_trim_limit() const { return deferred_trim_limit_; }
   // Returns the other members that may have entries which the peers lack.
   std::vector<ReplicaIndex> list_possible_holders() const;
   // Returns blocks from the start of `range`, or none if the first live peer sends no valid ones.
@@ -109,8 +104,8 @@ class HistoryRepair {
   // has. With `awaits_members`, fails with ENODATA while a member may still supply the position.
   Result<HistoryPage> read_trimmed_from_other_members(HistoryReadRequest request,
                                                       HistoryPage report, bool awaits_members);
-  // For the catalog's first `range`, which no source supplies and no orphan has.
-  Position find_deferred_trim_end(PositionRange range);
+  // For the catalog's first `range`, which no source supplies and no orphan has. See DeferredTrim.
+  Status record_deferred_trim(PositionRange range);
   // No majority checks the execution of such a member. Returns whether it has this replica's
   // request hash at or after `position`, which covers the commands and replies through `position`.
   bool is_member_history_proven(ReplicaIndex member, Position position);
@@ -141,8 +136,6 @@ class HistoryRepair {
   // The peers whose last read since set_live_peers() has timed out.
   std::atomic<uint64_t> timed_out_mask_ = 0;
   std::atomic<uint64_t> lost_count_ = 0;
-  std::atomic<Position> deferred_trim_end_;
-  std::atomic<uint64_t> deferred_trim_limit_ = 0;
   const HistoryOptions options_;
   const HistorySource archive_source_;
   ArchiveChecker* const checker_;

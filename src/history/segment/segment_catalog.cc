@@ -12,6 +12,8 @@ namespace {
 
 constexpr BlockFormat kBoundsFormat{"bounds", 2, 1};
 constexpr std::string_view kBoundsName = "bounds";
+constexpr BlockFormat kDeferredTrimFormat{"defertrm", 1};
+constexpr std::string_view kDeferredTrimName = "deferred-trim";
 
 bool is_transient(const Error& error) {
   return is_resource_exhaustion(error) || error.error_number == ECANCELED;
@@ -112,6 +114,20 @@ Status SegmentCatalog::load_bounds() {
   return {};
 }
 
+Status SegmentCatalog::load_deferred_trim() {
+  const Result<Bytes> stored = read_metadata_file(
+      file_system_, join_path(directory_, kDeferredTrimName), kDeferredTrimFormat);
+  if (stored) {
+    deferred_trim_ = decode_value<DeferredTrim>(*stored).value_or(DeferredTrim());
+  } else if (is_transient(stored.get_error())) {
+    return stored.get_error();
+  } else {
+    // The peers report the trim again.
+    log_event(LogLevel::kWarning, "history_damaged", "{}", stored.get_error().message);
+  }
+  return {};
+}
+
 // A crash in truncate() leaves a segment together with its shortened copy. One in add_segment()
 // leaves a reference segment together with its full copy, whose name sorts later. Any other overlap
 // comes from a copied file, which must not displace this log's segment.
@@ -162,6 +178,8 @@ Status SegmentCatalog::load(bool is_strict, bool resets_damaged_bounds) {
     log_event(LogLevel::kWarning, "history_damaged", "{}", bounds.get_error().message);
   }
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
+  if (std::ranges::count(names, kDeferredTrimName) > 0)
+    CIDREL_RETURN_IF_ERROR(load_deferred_trim());
   for (std::string_view name : names) {
     if (!name.ends_with(name_suffix_)) continue;
     name.remove_suffix(name_suffix_.size());
@@ -304,6 +322,7 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   CIDREL_RETURN_IF_ERROR(remove_temporary_files(file_system_, directory_));
   const Bytes old_bounds = encode_values(bounds_);
   bounds_.first_position = std::min(bounds_.first_position, last_position + 1);
+  deferred_trim_.end = std::min(deferred_trim_.end, last_position + 1);
   if (is_archive_abandoned || bounds_.dropped_position >= bounds_.first_position)
     bounds_.dropped_position = bounds_.first_position - 1;
   if (std::exchange(bounds_.archive_location, archive_location) != archive_location ||
@@ -371,6 +390,7 @@ Status SegmentCatalog::clear() {
     const std::scoped_lock lock(mutex_);
     while (!segments_.empty()) erase_entry(segments_.begin()->first);
     bounds_ = {.archive_location = bounds_.archive_location};
+    deferred_trim_ = {};
     if (untagged_segments_) untagged_segments_->clear();
   }
   spare_files_.set_capacity(0);
@@ -381,7 +401,10 @@ Status SegmentCatalog::clear() {
         name.ends_with(kUncommittedOrphanSuffix) ||
         (name.ends_with(kOrphanSuffix) &&
          parse_segment_name(name.substr(0, name.size() - kOrphanSuffix.size())));
-    if (name == kArchiveMarkerName || name == kOwnerFileName || is_full_orphan) continue;
+    if (name == kArchiveMarkerName || name == kArchiveCopyName || name == kOwnerFileName ||
+        is_full_orphan) {
+      continue;
+    }
     CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, join_path(directory_, name)));
   }
   return file_system_.sync_directory(directory_);
@@ -613,6 +636,18 @@ Status SegmentCatalog::verify_segment(PositionRange range) {
   return status;
 }
 
+Result<Position> SegmentCatalog::verify_blocks(PositionRange range, size_t max_bytes) {
+  const std::optional<CatalogEntry> segment = find_at_or_after(range.first);
+  if (!segment || segment->range.first > range.last) return range.last + 1;
+  if (segment->is_damaged) return segment->range.last + 1;
+  range.first = std::max(range.first, segment->range.first);
+  const auto blocks = read_blocks(range, max_bytes);
+  if (!blocks && is_transient(blocks.get_error())) return blocks.get_error();
+  if (!blocks || blocks->empty()) return segment->range.last + 1;
+  for (const CopiedBlock& block : *blocks) range.first = range.first + block.entry_count;
+  return range.first;
+}
+
 bool SegmentCatalog::record_failure(const SegmentInfo& segment, const Error& error) {
   if ((log_ != nullptr && log_->is_discarding()) || is_discarding_) return true;
   {
@@ -669,6 +704,22 @@ Status SegmentCatalog::trim_before(Position first_position, uint64_t max_spare_b
   // The second attempt may fail too, and a power loss must not bring back a file without its log.
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   return store_bounds();
+}
+
+Status SegmentCatalog::set_deferred_trim(DeferredTrim trim) {
+  if (const std::scoped_lock lock(mutex_); trim.end <= deferred_trim_.end) return {};
+  CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system_, join_path(directory_, kDeferredTrimName),
+                                             kDeferredTrimFormat, encode_values(trim)));
+  const std::scoped_lock lock(mutex_);
+  deferred_trim_ = trim;
+  return {};
+}
+
+DeferredTrim SegmentCatalog::get_deferred_trim() const {
+  const std::scoped_lock lock(mutex_);
+  DeferredTrim trim = deferred_trim_;
+  if (!segments_.empty()) trim.end = std::min(trim.end, segments_.begin()->second.range.first);
+  return trim.end > bounds_.first_position ? trim : DeferredTrim();
 }
 
 Status SegmentCatalog::set_archived_position(Position position) {

@@ -12,9 +12,10 @@
 
 namespace cidrel {
 
-// GuardedStore writes it once, so SegmentCatalog::clear() keeps it.
-inline constexpr std::string_view kArchiveMarkerName = "archive-directory";
-inline constexpr std::string_view kOrphanSuffix = ".orphan";  // See OrphanStore.
+// These two describe the archive, so SegmentCatalog::clear() keeps them.
+inline constexpr std::string_view kArchiveMarkerName = "archive-directory";  // See GuardedStore.
+inline constexpr std::string_view kArchiveCopyName = "archive-copy";  // See ArchiveCopyVerifier.
+inline constexpr std::string_view kOrphanSuffix = ".orphan";          // See OrphanStore.
 inline constexpr std::string_view kUncommittedOrphanSuffix = ".uncommitted.orphan";
 
 // The durable part of a history directory besides its segments.
@@ -30,6 +31,14 @@ struct HistoryBounds {
   std::optional<uint64_t> archived_log_id = 0;
   CIDREL_FIELDS(first_position, archived_position, archive_location, dropped_position, branches,
                 archived_log_id)
+};
+
+// The peers have trimmed the positions before `end`, but a member that does not answer may have
+// them.
+struct DeferredTrim {
+  Position end;
+  uint64_t retention_bytes = 0;  // The peers' limit.
+  CIDREL_FIELDS(end, retention_bytes)
 };
 
 // Blocks. Reads the bounds of the history directory `directory`, without changing it.
@@ -168,12 +177,19 @@ class SegmentCatalog {
   // See SegmentReader::read_blocks(). Returns none for a position in no segment.
   Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes);
   Status verify_segment(PositionRange range);
+  // Reads about `max_bytes` from the start of `range`, which marks a segment with a corrupt block
+  // as damaged. Returns the next position to read. It skips gaps and damaged segments.
+  Result<Position> verify_blocks(PositionRange range, size_t max_bytes);
 
   // Deletes the segments before `first_position`, which is not inside a segment. It keeps up to
   // `max_spare_bytes` of deleted files as spare files. `dropped_position` is that of the peer or
   // the restore that has left out the earlier entries.
   Status trim_before(Position first_position, uint64_t max_spare_bytes = 0,
                      std::optional<Position> dropped_position = std::nullopt);
+  // It is durable, since those peers may be removed before the member answers.
+  Status set_deferred_trim(DeferredTrim trim);
+  // Returns its part before the oldest segment. `end` is 0 if that is empty or trimmed.
+  DeferredTrim get_deferred_trim() const;
   // See SpareFilePool::take_path().
   std::string take_spare_path(uint64_t expected_bytes) {
     return spare_files_.take_path(expected_bytes);
@@ -187,6 +203,7 @@ class SegmentCatalog {
 
  private:
   Status load_bounds();
+  Status load_deferred_trim();
   // Drops the foreign segments that overlap `segment`, and returns whether `segment` fits then.
   Result<bool> resolve_overlap(const SegmentInfo& segment, bool is_strict);
   std::optional<CatalogEntry> find_last_unchecked();
@@ -230,6 +247,7 @@ class SegmentCatalog {
   mutable std::mutex mutex_;
   SegmentChecksums untagged_segments_;
   HistoryBounds bounds_;
+  DeferredTrim deferred_trim_;
   LogPrefix log_prefix_;
   std::map<Position, CatalogEntry> segments_;   // By last position. The ranges are disjoint.
   Position last_unchecked_position_;            // No later segment is unchecked.

@@ -14,6 +14,8 @@
 namespace cidrel {
 
 inline constexpr std::string_view kHistoryReadMethod = "history.read";
+// Its request is a PositionRange, and its response the result of SegmentCatalog::verify_blocks().
+inline constexpr std::string_view kHistoryVerifyMethod = "history.verify";
 inline constexpr uint8_t kHistoryReadVersion = 3;
 inline constexpr uint32_t kMaxHistoryPageBytes = uint32_t{4} << 20;
 
@@ -64,6 +66,7 @@ struct HistoryPage {
   Position dropped_position;  // If trimmed: see HistoryBounds.
   std::optional<HashPoint> hash_point;  // Before the block that holds the first entry.
   // Empty, or the request hash before the first entry and after each one. See read_with_hashes().
+  // With a `max_count` of 0, a replica may know the first without having any entry next to it.
   std::vector<Hash128> request_hashes;
   uint64_t retention_bytes = 0;  // If trimmed: the source's `log.retention_bytes`.
   CIDREL_FIELDS(last_position, is_trimmed, is_loading, oldest_position, entry_count, entries,

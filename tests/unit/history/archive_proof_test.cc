@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "disk/block_file.h"
+#include "history/archive/history_archive.h"
 #include "support/metric_table.h"
 #include "unit/history/history_harness.h"
 
@@ -387,11 +388,62 @@ TEST_F(ArchiveProofTest, MoveToACopyWithAGapIsRefused) {
   EXPECT_THAT(status.get_error().message, HasSubstr("lacks position"));
 }
 
-TEST_F(ArchiveProofTest, KnownIssueMoveAcceptsACopyWithADamagedObject) {
-  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
-  archive_disk.flip_bit(list_segments(archive_disk)[3], 999);
-  archive_store = copy_archive("/new");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(open_replica(0)), "Actual: true");
+// One object of the copy is damaged, and the replica has trimmed its entries.
+class DamagedCopyTest : public ArchiveProofTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 4000) && wait_for_trim(0, 3000));
+    stop_replica(0);
+    const std::string old_path = list_segments(archive_disk)[20];
+    key_ = old_path.substr(std::string_view("/archive/").size());
+    content_ = archive_store->get_object(key_, {}, nullptr)->content;
+    archive_store = copy_archive("/new");
+    archive_disk.flip_bit("/new/" + key_, 999);
+    ASSERT_TRUE(open_replica(0) && wait_for_report("copy that object again"));
+  }
+
+  std::string get_report() { return replicas[0].history->describe_unverified_archive(); }
+  bool wait_for_report(std::string_view text) {
+    return wait_until([&] { return get_report().find(text) != std::string::npos; });
+  }
+
+  std::string key_;
+  Bytes content_;
+};
+
+TEST_F(DamagedCopyTest, ReplicaReportsTheObjectUntilItIsCopiedAgain) {
+  EXPECT_THAT(get_report(), HasSubstr(key_));
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_THAT(get_report(),
+              HasSubstr(fmt::format("positions {} to", parse_object_range(key_).first)));
+  ASSERT_TRUE(wait_for_report(key_) && archive_store->put_object(key_, content_, nullptr));
+  ASSERT_TRUE(wait_until([&] { return get_report().empty(); }));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_EQ(get_report(), "");
+}
+
+TEST_F(DamagedCopyTest, DeclarationEndsTheReport) {
+  const PositionRange range = parse_object_range(key_);
+  EXPECT_THAT(get_report(), HasSubstr(fmt::format("--absent {}-{}`", range.first, range.last)));
+  ASSERT_TRUE(declare_archived_range(archive_disk, {"/new"}, "cluster", std::nullopt,
+                                     ForkKind::kAbsentRange, range, "operator"));
+  EXPECT_TRUE(wait_until([&] { return get_report().empty(); }));
+}
+
+TEST_F(DamagedCopyTest, IntactObjectWithTheSameEntriesEndsTheReport) {
+  const PositionRange range = parse_object_range(key_);
+  HistoryArchive archive(archive_store, "cluster");
+  ASSERT_TRUE(archive.upload_range(*archive.find_forks(7, nullptr),
+                                   *open_history_archive(archive_disk, {"/archive"}, "cluster"),
+                                   {range.first, range.last + 1}, 1 << 10, 1 << 20, nullptr));
+  EXPECT_TRUE(wait_until([&] { return get_report().empty(); }));
+}
+
+TEST_F(DamagedCopyTest, ReturnToTheOldArchiveEndsTheReport) {
+  archive_store = create_directory_store(archive_disk, "/archive", "any");
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_TRUE(wait_until([&] { return get_report().empty(); }));
 }
 
 TEST_F(ArchiveProofTest, MoveAtTheUpgradeToACopyWithoutTheOldestObjectIsRefused) {

@@ -212,6 +212,44 @@ TEST_F(PartlyExpiredArchiveTest, KnownIssueLostObjectOlderThanADayCountsAsExpire
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_source(0)({Position{1}, 1})), "Actual: true");
 }
 
+// Each 500 positions are 30 hours newer than the previous ones, and the last are 10 days old.
+class OldArchiveTest : public SoleCopyTest {
+ protected:
+  void SetUp() override {
+    options.archive.has_expiry = true;
+    options.retention_bytes = kLimitBytes;
+    for (int index = 1; index <= 5; ++index) {
+      first_time_us_ = (read_wall_time() - 240h - (5 - index) * 30h) / 1us;
+      ASSERT_TRUE((index > 1 || open_replica(0)) && archive_through(0, 500 * index));
+    }
+    ASSERT_TRUE(wait_for_trim(0, 1500));
+  }
+
+  PositionRange remove_object(Position position) {
+    for (const std::string& path : list_segments(archive_disk)) {
+      if (!parse_range(path).contains(position)) continue;
+      EXPECT_TRUE(archive_disk.remove_file(path));
+      return parse_range(path);
+    }
+    return {};
+  }
+};
+
+TEST_F(OldArchiveTest, GapIsALossWhileAMuchOlderObjectExists) {
+  const PositionRange gap = remove_object({1300});
+  const Result<HistoryPage> page = get_source(0)({gap.first, 1});
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.get_error().error_number, kUnavailableObjectError);
+  while (parse_range(list_segments(archive_disk).front()).first <= Position{500})
+    ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk).front()));
+  expect_trimmed_before(0, gap.first, gap.last + 1);
+}
+
+TEST_F(OldArchiveTest, ObjectsOfTwoDaysExpireInAnyOrder) {
+  const PositionRange gap = remove_object({800});
+  expect_trimmed_before(0, gap.first, gap.last + 1);
+}
+
 TEST_F(SoleCopyTest, ScrubUploadsARecentObjectAgainDespiteExpiry) {
   options.archive.has_expiry = true;
   options.scrub_interval = 100ms;
@@ -323,6 +361,14 @@ TEST_F(UnhashedOrphanTest, KnownIssueLastCopyWithoutAProofIsNotAdopted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.get_lost_count(), 200), "1200");
 }
 
+// The replica has the same evidence as in the previous test, and the opposite answer is right.
+TEST_F(UnhashedOrphanTest, OneOfAnotherLogIsNotAdoptedWithoutAProof) {
+  ASSERT_TRUE(commit_unhashed_through(0, 1000));
+  replace_state(0, 1200, /*log_id=*/1);
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->get_lost_count() == 1200; }));
+  EXPECT_FALSE(get_source(0)({Position{1}, 1}));
+}
+
 TEST_F(SoleCopyTest, KnownIssueCorruptBlockIsUnnoticedUntilItIsRead) {
   archive_store = nullptr;
   ASSERT_TRUE(open_replica(0) && commit_through(0, 2000));
@@ -332,6 +378,23 @@ TEST_F(SoleCopyTest, KnownIssueCorruptBlockIsUnnoticedUntilItIsRead) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(history.get_missing_count(), 0), "get_missing_count");
   EXPECT_FALSE(check_entries(get_source(0), {{1}, {2000}}));
   EXPECT_TRUE(wait_until([&] { return history.get_missing_count() > 0; }));
+}
+
+TEST_F(SoleCopyTest, VerificationFindsEveryCorruptBlock) {
+  archive_store = nullptr;
+  ASSERT_TRUE(open_replica(0) && commit_through(0, 2000));
+  const std::vector<std::string> paths = list_segments(replicas[0].disk);
+  uint64_t damaged_count = 0;
+  for (const std::string& path : {paths[0], paths[3], paths[4]}) {
+    replicas[0].disk.flip_bit(path, 8 * 3000);
+    damaged_count += parse_range(path).get_count();
+  }
+  for (PositionRange range{{1}, {2100}}; range.get_count() > 0;) {
+    const Result<Bytes> reply = client.call(0, kHistoryVerifyMethod, encode_values(range));
+    ASSERT_TRUE(reply) << reply.get_error().message;
+    range.first = *decode_value<Position>(*reply);
+  }
+  EXPECT_EQ(replicas[0].history->get_missing_count(), damaged_count);
 }
 
 // A backfill has joined both kinds of entries in one segment.
@@ -537,17 +600,25 @@ TEST_F(LearnerCopyTest, LaterHashProvesALearnerThatLacksTheEndOfTheGap) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {900}}));
 }
 
-TEST_F(LearnerCopyTest, KnownIssueIdleVoterRefusesALearnerThatLacksTheLastEntries) {
+TEST_F(LearnerCopyTest, IdleVoterCopiesALearnerThatLacksTheLastEntries) {
   ASSERT_TRUE(open_replica(1) && commit_through(1, 900));
   stop_replica(1);
   replicas[1].checkpoint_position = {1000};
   replicas[1].request_hash = compute_request_hash(1000);
   ASSERT_TRUE(open_replica(1) && open_without_history(0, 1000));
   run_for(200ms);
-  const History& history = *replicas[0].history;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.get_missing_count(), 100), "1000");
-  ASSERT_TRUE(commit_through(0, 1001) && commit_through(1, 1001));
-  EXPECT_TRUE(wait_until([&] { return history.get_missing_count() == 100; }));
+  EXPECT_EQ(replicas[0].history->get_missing_count(), 100);
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {900}}));
+}
+
+TEST_F(LearnerCopyTest, IdleVoterRefusesADivergedLearnerThatLacksTheLastEntries) {
+  ASSERT_TRUE(open_replica(1) && commit_through(1, 900, /*log_id=*/1));
+  stop_replica(1);
+  replicas[1].checkpoint_position = {1000};
+  replicas[1].request_hash = compute_request_hash(1000, /*log_id=*/1);
+  ASSERT_TRUE(open_replica(1) && open_without_history(0, 1000));
+  run_for(200ms);
+  EXPECT_EQ(replicas[0].history->get_missing_count(), 1000);
 }
 
 // The voter, replica 1, has a retention limit. Its learners have none, and replica 0 is replaced.
@@ -593,6 +664,31 @@ TEST_F(UnlimitedLearnerTest, WaitingReplicaReportsTheTrimOfItsVoter) {
   EXPECT_EQ(get_source(0)({Position{1}, 1})->retention_bytes, kLimitBytes);
   ASSERT_TRUE(open_replica(2) && commit_through(2, 2000) && wait_for_repair(0));
   EXPECT_EQ(replicas[0].history->get_oldest_position(), Position{1});
+}
+
+TEST_F(UnlimitedLearnerTest, TrimOutlastsTheRemovalOfItsVoterAndARestart) {
+  run_for(200ms);
+  const Position first_position{get_first_local_position(1)};
+  const auto wait_until_ready = [&](ReplicaIndex index) {
+    const History& history = *replicas[index].history;
+    return wait_until([&] { return history.get_missing_count() == history.get_lost_count(); });
+  };
+  ASSERT_TRUE(open_without_history(0, 2000) && wait_until_ready(0));
+  // A voter without a limit takes the index of the one that has trimmed.
+  replicas[1].peer_list.emplace(1, 2).set_other_members(0b100);
+  ASSERT_TRUE(open_without_history(1, 2000) && wait_until_ready(1));
+  stop_replica(0);
+  ASSERT_TRUE(open_replica(1) && open_replica(0));
+  run_for(200ms);
+  ASSERT_NO_FATAL_FAILURE(expect_trimmed_before(0, {1}, first_position));
+  const auto directory = open_history_directory(replicas[0].disk, "/history", "cluster");
+  ASSERT_TRUE(directory && verify_history(*directory));
+
+  for (const ReplicaIndex index : {0U, 1U}) replicas[index].peer_list->set_other_members(0);
+  for (const ReplicaIndex index : {0U, 1U}) {
+    ASSERT_TRUE(wait_for_repair(index));
+    expect_trimmed_before(index, {1}, first_position);
+  }
 }
 
 TEST_F(UnlimitedLearnerTest, StateTransferDoesNotEndTheWaitForALearner) {

@@ -1,0 +1,13 @@
+# A lost object counted as expired although older ones remained
+
+- **Found by:** A model, by reading the argument for leaving it.
+- **Symptom:** With `log.archive_expires`, any gap among entries of more than a day gave `TRIMMED`.
+- **Cause:** The reader compared the gap only with the present time.
+- **Fix:** A lifecycle rule deletes by age, so a gap is a loss while the oldest object ends 48 hours before it. One day is for the
+  rule's rounding, and one for the store's delay.
+- **Rejected:** Old time marks as the evidence, since a rule may exclude `times/`.
+- **Cost:** One more listing and download for a read in a gap. An entry's time stands for its upload's, so old entries that were
+  uploaded late cause `ERR` for an expired gap until they expire too.
+- **Open:** A loss among the two oldest days. A rule of 30 days that has lost its objects of day 28, and a rule of 28 days, leave the
+  same objects. `KnownIssueLostObjectOlderThanADayCountsAsExpired` and `OldObjectsExpire` are such a pair.
+- **Tests:** `GapIsALossWhileAMuchOlderObjectExists`, which fails without the fix, and `ObjectsOfTwoDaysExpireInAnyOrder`.

@@ -1,0 +1,11 @@
+# A moved archive with a damaged object was accepted
+
+- **Found by:** A model, by reading.
+- **Symptom:** All replicas were ready with the copy, so the operator could delete the only intact object.
+- **Cause:** The start only lists the copy, and a replica compares only the entries that it still stores.
+- **Fix:** `ArchiveCopyVerifier` downloads the objects of the trimmed entries in the background, and the replica is not ready until each
+  position has an intact object or is declared absent. Its position is in `history/archive-copy`, so a restart resumes.
+- **Rejected:** Verifying before the start, which would take a replica's vote away for hours, or stop a cluster that restarts as a whole.
+- **Cost:** Each replica downloads the archive once. Objects in cold storage cannot be read, and are skipped.
+- **Tests:** `test_replica_is_not_ready_while_a_moved_archive_has_a_damaged_object`, which fails with the earlier binary, and
+  `DamagedCopyTest`. They replace an expected failure that demanded a refused start.
