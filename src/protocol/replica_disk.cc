@@ -193,6 +193,8 @@ Status Replica::drop_shutdown_record() {
 void Replica::prepare_shutdown() {
   if (!is_participating()) return;
   context_.log.write_commit_marker();
+  // A founder completes its disk as soon as this replica does, and its heartbeat may be older.
+  if (lineage_tracker_.has_newly_formatted_peer()) return;
   // With more peers, the replica can register after a reboot. Fewer would prove nothing.
   ShutdownRecord record{.named_peers = find_complete_peers(context_)};
   if (count_replicas(record.named_peers) > context_.quorums.get_fault_limit()) {

@@ -59,6 +59,15 @@ bool LineageTracker::record_heartbeat(ReplicaIndex source, const Heartbeat& hear
   return has_changed;
 }
 
+bool LineageTracker::has_newly_formatted_peer() const {
+  bool has_peer = false;
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+    has_peer |= peer_logs_[replica].is_newly_formatted &&
+                context_.peers[replica].is_alive(context_.now.monotonic);
+  });
+  return has_peer;
+}
+
 Heartbeat LineageTracker::redact_heartbeat(const Heartbeat& heartbeat) const {
   // A replica without a log takes no part, and reports how many complete disks it reaches.
   const bool has_log = context_.get_log_id() != LogId{};

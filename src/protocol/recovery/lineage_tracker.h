@@ -46,6 +46,8 @@ class LineageTracker {
   std::optional<MajorityLog> find_renewed_log() const;
   // Whether a live peer has yet to join this replica's renewal. Its disk looks empty until then.
   bool has_peer_awaiting_renewal() const;
+  // Among the live peers, by their last heartbeats and whatever their LogIds.
+  bool has_newly_formatted_peer() const;
   // Ends a pending renewal that a majority has installed, and returns whether it did.
   // `is_role_durable` is as in Heartbeat.
   bool confirm_renewal(bool is_role_durable);

@@ -45,5 +45,28 @@ TEST_P(FoundingScenario, FirstLeaderIsRolledBackBeforeAnyPeerHearsIt) {
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 10);
 }
 
+// The heartbeat that follows the founding is often refused, since the versions change with it.
+TEST_P(FoundingScenario, StopJustAfterTheFoundingAwaitsNoParticularPeer) {
+  options_.replica_count = 3;
+  cluster_.emplace(world_, options_);
+  const RuleId rule = get_network().add_rule({.sources = get_replica_mask(1),
+                                              .destinations = get_replica_mask(2),
+                                              .types = kMessageTypes<Heartbeat>,
+                                              .predicate = [](const Message& message) {
+                                                return std::get<Heartbeat>(message).disk_state !=
+                                                       DiskState::kNewlyFormatted;
+                                              }});
+  cluster_->start_all();
+  wait_until("the founding", [&] {
+    return get_replica(0).is_normal() && get_replica(1).is_normal() && get_replica(2).is_normal();
+  });
+  world_.run_for(kIdleHeartbeatInterval);
+  get_replica(2).stop_cleanly();
+  get_network().remove_rule(rule);
+  get_replica(0).crash();
+  get_replica(2).start();
+  commit_credits(0, "alice", 1);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
