@@ -40,6 +40,34 @@ read that position, and lost entries count as repaired only after such a loss.
 every run, 519 of 520 seeds passed. In seed 259, the simulated operator did not confirm two rebooted disks, because it counted a third as
 complete that had returned to before an accepted loss. The replicas reported the wait, and the guarantees list it.
 
+## Tests that had changed with a fix
+
+| Test | Finding |
+|---|---|
+| `agreement_gate_test.cc` | It dropped the reports of proxies. It now checks that exactly a proxy of a later generation gives one, which is marked |
+| `flow_controller_test.cc` | Its losses had all become second ones, so a case with first ones was added. A queue without retries is no overload on purpose, and has its own test |
+| `slow_down_all_commits` | As strict: it only gained load, and the seeds must still reach a refusal |
+| `PipelineOfSmallListReadsTakesFewCommits` | With the default jitter, `LEDGER.BALANCES` takes up to 106 ms and `LEDGER.DUEHOLDS` 1.3 s, against a bound of 30 ms. That is an open bug, with an expected failure |
+| `HeartbeatsLetTheQueueOfASlowLinkDrain` | Its earlier load is a second scenario now, and passes |
+| `DiscardedStateNeverReturns` | As strict: a discard keeps the files until their replacement exists. It checks that no restart loads them, and that the next checkpoint deletes them |
+| `test_undeclared_program_change.py` | Weaker than its expected failures were: it waits for the checkpoint that the fix takes. A backup before that one still needs the declaration |
+| `OnlyWritesThatFreeMemoryPassItsExhaustion` | As strict: a release behind a refused write of its own pipeline must now be refused too, and both cases are asserted |
+| `test_member_that_is_added_again_may_first_hear_from_an_outdated_one` | It had lost its writes. They precede the seal now, and the outdated member must serve them again |
+| Two tests of a lost `membership` | As strict: they damage the second file too, since otherwise the versions would not come from the log or the proxy |
+
+Each of these tests failed when its fix was undone in the present code:
+
+| Fix | Test |
+|---|---|
+| The command names the voters that answered | `test_change_names_the_replacement_disk_of_an_absent_voter`. What a leader of 0.4.0 does with that request has no test |
+| Incarnations of `accept-loss` and `confirm-disk` | `PeersKnowEachIncarnationThatAnAcceptedLossGives`, `ChangeAfterAnAcceptedLossKeepsTheSurvivorConfirmed`, `DiskThatTheOperatorConfirmsTakesANewIncarnation`, `VoterThatIsConfirmedWhileItsSealIsPendingKeepsItsDisk`, `ConfirmationDoesNotWaitForAPeerWithAShutdownRecord` |
+| [A refused write took effect](bugs/delayed_copy_applies_refused_write.md) | `DeferredWriteGetsNoSpaceOnlyIfNoEarlierCopyCanExecute` |
+| [An old copy outvoted a fast commit](bugs/old_copy_outranks_fast_commit.md) | `OldCopyDoesNotOutvoteAFastCommit` |
+| [Staged segments survived](bugs/staged_segments_survive_log_change.md) | `StagedEntriesOfAnotherLogOfTheSameEpochAreNotUsed` |
+| [A transfer reused a damaged file](bugs/transfer_reuses_damaged_file.md) | `DamageFoundByTheLoadAfterATransferIsRepaired` |
+| [A transfer called a silent source](bugs/transfer_keeps_calling_silent_source.md) | `StagingCopiesBlocksFromALivePeerInstead` |
+| [`confirm-disk` ignored a learner](bugs/tools_ignored_other_copies.md) | `test_confirm_disk_refuses_a_disk_that_a_learner_contradicts` |
+
 ## Whether the seeds find the bugs of lineage
 
 Each fix was undone by a patch, and up to 300 seeds ran. The five that were caught are in `tests/mutations`.
@@ -60,6 +88,7 @@ at its start, so the injected slowness could outlast the counted 100 ms. Both as
 ## Wrong guesses
 
 - That no reference segment ends after a few writes. The tests' patterns matched only `*.segment`.
+- That a firewall alone keeps a replica from filling its gap. Without TCP it fetches over UDP, and without large datagrams in small ones.
 - That gaps of 35 ms beside an isolated relay came from retrying it. They were disk reads for old request IDs.
 - That excluding the attempts after a region's loss suffices. An earlier refused attempt of the same ID then made its effect a violation.
 - That a voter enters a generation unconfirmed only while its reboot is unconfirmed. The seal may have the token of an earlier boot, or the token's file may be damaged.

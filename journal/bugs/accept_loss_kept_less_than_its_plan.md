@@ -9,4 +9,5 @@
   Only a holder's explicit answer counts as another log, and any other failure refuses. The source refuses a plan that is longer than its log.
 - **Cost:** One more run of the command after such a change. The record is in memory, so it ends if every reachable replica restarts.
   The entries after a gap are then [saved](abandoned_writes_were_saved_in_part.md) when their holder returns.
-- **Test:** `test_confirmed_loss_keeps_all_that_the_shown_plan_keeps`. The race with the gap was checked with the tester's script only.
+- **Test:** `test_confirmed_loss_keeps_all_that_the_shown_plan_keeps`. `test_gap_entries.py` fails if a failed first page
+  counts as another log, and if the shown plan omits the entries after the gap.

@@ -11,4 +11,4 @@
 - **Cost:** A caller that returns to a slow peer can wait two minutes for it.
 - **Wrong guess:** That proxies need this too. A tester (a model) showed that their abandoned `LOG.READ` fetches then occupied all
   workers and the link, so they extend no call.
-- **Test:** `RpcTest.RepeatedCallReceivesAResponseThatTakesLongerThanItsTimeout`.
+- **Test:** `RpcTest.RepeatedCallReceivesAResponseThatTakesLongerThanItsTimeout`, and `ProxyExtendsNoCallOverASlowLink`.

@@ -8,7 +8,7 @@
 - **Fix:** It believes one only while no member of its generation serves, and no majority of those voters answers, since any majority has a
   committed seal. Its reports then say that the seal is unproven, and every node drops them until it has that entry.
 - **Follow-up:** The operator's commands dropped them too, so a takeover found no member in such a standby. They now use those reports if
-  there is no other. Only the tester's script has checked that.
+  there is no other. `CommandUsesAnUnprovenSealOnlyWithoutAnotherAnswer` fails without that.
 - **What remains:** That one member waits for the clone's seal, because a real move sends it the same messages. The mark is in memory, so after
   a restart it passes the seal on. Nodes of 0.4.0 ignore the mark.
 - **Rejected:** Ignoring every member that lacks its seal. After a loss of the seal's holders, the other voters would stay in different generations.
