@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 
 #include "protocol/log/batch_pool.h"
 
@@ -19,6 +20,11 @@ class LateBuffer {
     bytes_ += batch->get_memory_bytes();
     batches_.emplace_back(std::move(batch), now);
     drop_oldest(now, has_capacity() ? kMaxDropsPerAdd : kMaxDropsWithoutCapacity);
+  }
+
+  // `is_pending` tells whether a batch's proxy may still resend it.
+  void set_pending_test(std::function<bool(BatchId)> is_pending) {
+    is_pending_ = std::move(is_pending);
   }
 
   // A replica that is behind keeps this many bytes of any age, so that it need only fetch what it
@@ -61,18 +67,26 @@ class LateBuffer {
           now - arrival < kMinAge || ((is_backlog || now - arrival < kMaxLeaderDelay) &&
                                       arrival >= backlog_start_time_ && !is_first_overtaken());
       if (has_capacity() && !batch->was_synced && is_expected) return;
-      batch->is_in_late_buffer = false;
-      bytes_ -= batch->get_memory_bytes();
+      // The leader has lost its copy, and the proxy's resend may go to the leader alone. At the
+      // back, the batch retains no other.
+      if (has_capacity() && !batch->was_synced && now - arrival < kMaxLeaderDelay && is_pending_ &&
+          is_pending_(batch->id)) {
+        batches_.push_back(std::move(batches_.front()));
+      } else {
+        batch->is_in_late_buffer = false;
+        bytes_ -= batch->get_memory_bytes();
+      }
       batches_.pop_front();
     }
   }
 
-  // The leader has ordered a much later arrival, so it will probably never order the first.
+  // The leader has ordered a much later arrival, so it has probably lost the first.
   bool is_first_overtaken() const {
     return batches_[std::min(kMaxReorderDistance, batches_.size() - 1)].first->was_synced;
   }
 
   uint64_t max_bytes_;
+  std::function<bool(BatchId)> is_pending_;
   uint64_t backlog_bytes_ = 0;
   MonotonicTime backlog_start_time_;
   bool is_backlog_full_ = false;

@@ -28,6 +28,13 @@ uint16_t get_leader_delivery_ms(const ReplicaContext& context) {
 
 }  // namespace
 
+ProxyTable::ProxyTable(ReplicaContext& context) : context_(context) {
+  context_.late_buffer.set_pending_test([this](BatchId id) {
+    const auto session = sessions_.find(id.proxy_incarnation);
+    return session != sessions_.end() && id.sequence >= session->second->first_pending_sequence;
+  });
+}
+
 void ProxyTable::record_message(const ProxyHeader& header, std::optional<PeerId> source) {
   std::unique_ptr<Session>& session = sessions_[header.incarnation];
   if (!session) {
@@ -35,6 +42,8 @@ void ProxyTable::record_message(const ProxyHeader& header, std::optional<PeerId>
     session->reply.proxy_incarnation = header.incarnation;
   }
   session->last_receive_time = context_.now.monotonic;
+  session->first_pending_sequence =
+      std::max(session->first_pending_sequence, header.first_pending_sequence);
   drop_delivered_results(header.incarnation, {&header.first_pending_sequence, 1});
   if (header.sent >= session->newest_sent) {
     session->newest_sent = header.sent;

@@ -20,7 +20,9 @@ inline constexpr size_t kMaxSharedResultBytes = 1024;
 // resend.
 class ProxyTable {
  public:
-  explicit ProxyTable(ReplicaContext& context) : context_(context) {}
+  explicit ProxyTable(ReplicaContext& context);
+  ProxyTable(const ProxyTable&) = delete;
+  ProxyTable& operator=(const ProxyTable&) = delete;
 
   // `source` is empty for a message that came through a relay.
   void record_message(const ProxyHeader& header, std::optional<PeerId> source);
@@ -78,6 +80,7 @@ class ProxyTable {
     bool is_queued = false;
     size_t result_bytes = 0;
     uint64_t relayed_sequence = 0;
+    uint64_t first_pending_sequence = 0;  // See ProxyHeader.
     absl::btree_set<uint64_t> buffered_sequences;
     Reply reply;
   };

@@ -129,6 +129,30 @@ TEST_P(OverloadScenario, StarvedReplicasGetNoDuplicatesAndRecoverWithTheirProces
   EXPECT_GT(count_replies_during(750ms), 3000u);
 }
 
+// The leader orders later batches meanwhile, and the resend that succeeds goes to it alone.
+TEST_P(OverloadScenario, FollowersKeepABatchThatTheLeaderHasLost) {
+  options_.replica.protocol.ordering = Ordering::kLeader;
+  start_cluster();
+  start_load_without_log_reads(2);
+  const Bytes payload(30'000, 'x');
+  const auto is_large_batch = [](const Message& message) {
+    const auto* submit = std::get_if<Submit>(&message);
+    return submit != nullptr && submit->payload.size() >= 30'000;
+  };
+  const RuleId loss =
+      get_network().add_rule({.destinations = get_replica_mask(0), .predicate = is_large_batch});
+  get_network().add_observer([this](HostIndex, HostMask, const Message& message) {
+    if (const auto* reply = std::get_if<PayloadReply>(&message))
+      fetched_bytes_ += reply->payload.size();
+  });
+  const Attempt& attempt = send_command(0, {"LOG.APPEND", "large", payload});
+  world_.run_for(1s);
+  ASSERT_FALSE(attempt.is_finished);
+  get_network().remove_rule(loss);
+  EXPECT_EQ(parse_reply(wait_for_reply(attempt)).status, "ok");
+  EXPECT_LT(fetched_bytes_, payload.size());
+}
+
 TEST_P(OverloadScenario, FailoverWithTwoLaggingFollowersCopiesTheirGapsAboutOnce) {
   // Keys, requests and the new batches take the followers' time too.
   expect_short_failover_with_two_lagging_followers(50ms, 225);

@@ -26,5 +26,27 @@ TEST(LateBufferTest, AdditionFreesOnlyAFewOfTheBatchesBehindAnExpiredOne) {
   EXPECT_NE(pool.find({1, kBatchCount}), nullptr);
 }
 
+TEST(LateBufferTest, KeepsAnOvertakenBatchWhileItsProxyMayResendIt) {
+  BatchPool pool;
+  LateBuffer buffer(uint64_t{128} << 20);
+  buffer.set_pending_test([](BatchId id) { return id.proxy_incarnation == 1; });
+  const MonotonicTime start_time{1s};
+  const auto add_synced_batch = [&](uint64_t sequence, Duration delay) {
+    const BatchPointer batch = pool.intern({3, sequence}, "payload");
+    buffer.add(batch, start_time + delay);
+    batch->was_synced = true;
+  };
+  buffer.add(pool.intern({2, 1}, "abandoned"), start_time);
+  buffer.add(pool.intern({1, 1}, "pending"), start_time);
+  add_synced_batch(1, 0s);
+  buffer.drop_unneeded(start_time + 1s);
+  EXPECT_NE(pool.find({1, 1}), nullptr);
+  EXPECT_EQ(pool.find({2, 1}), nullptr);
+  EXPECT_EQ(pool.find({3, 1}), nullptr);
+
+  buffer.drop_unneeded(start_time + 11s);
+  EXPECT_EQ(pool.find({1, 1}), nullptr);
+}
+
 }  // namespace
 }  // namespace cidrel
