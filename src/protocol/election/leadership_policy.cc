@@ -400,11 +400,15 @@ Duration LeadershipPolicy::find_role_delay() const {
       slow_duration_ >= delay_meter_.get_handover_delay_lifetime()) {
     return 0ns;
   }
-  const MachineDelays& delays = context_.peers[*predecessor_].heartbeat.delays;
-  // Links and flushes that stay slow without the role are faults of the predecessor.
+  const Peer& predecessor = context_.peers[*predecessor_];
+  const MachineDelays& delays = predecessor.heartbeat.delays;
+  // Links and flushes that stay slow without the role are faults of the predecessor. Its round trip
+  // omits loss, which shows in this replica's link to it.
   const bool is_own_fault =
       slow_duration_ >= context_.options.slow_leader_timeout &&
-      delays.service_delay < (delays.majority_round_trip + delays.flush_time) * 3 / 2;
+      (delays.service_delay < (delays.majority_round_trip + delays.flush_time) * 3 / 2 ||
+       is_much_slower(predecessor.get_delivery_time(context_.now.monotonic),
+                      delay_meter_.get_delivery_time()));
   return is_own_fault ? 0ns : delays.service_delay;
 }
 

@@ -60,6 +60,17 @@ TEST_P(HandoverScenario, SuccessorWhoseLinkSlowsDownAtOnceHandsOverToo) {
   EXPECT_EQ(cluster_->get_view_count(), 3u);
 }
 
+TEST_P(HandoverScenario, SuccessorWhoseLinkBecomesLossyAtOnceHandsOverToo) {
+  const auto add_loss = [&](HostMask hosts) {
+    get_network().add_rule({.destinations = hosts, .probability = 0.3, .is_bidirectional = true});
+  };
+  start_loaded_cluster();
+  add_loss(get_replica_mask(0));
+  add_loss(wait_for_leader_after(View{}).get_host_mask());
+  world_.run_for(10s);
+  EXPECT_EQ(cluster_->get_view_count(), 3u);
+}
+
 // Only a third leader could tell this from a quota that every leader reaches.
 TEST_P(HandoverScenario, KnownIssueSuccessorWithTheSameCpuQuotaKeepsItsView) {
   start_loaded_cluster();
