@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/commit/batch_grouper.h"
@@ -77,6 +78,25 @@ TEST_F(DivergenceTest, OnlyAnExactMatchEndsADispute) {
   EXPECT_EQ(detector_.find_disputed_index(), kDisputedIndex);
   receive_heartbeat(1, {20}, {200});
   EXPECT_EQ(detector_.find_disputed_index(), std::nullopt);
+}
+
+// Until the third replica reports, the leader has the same evidence whether it is right or wrong.
+TEST_F(DivergenceTest, KnownIssueTwoReplicasThatDisagreeAnswerNothingWithoutTheThird) {
+  execute_through({20}, {200});
+  receive_heartbeat(1, {20}, {200});
+  execute_through({30}, {300});
+  receive_heartbeat(1, {30}, {301});
+  const bool is_disputed = detector_.find_disputed_index().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_disputed), "is_disputed");
+
+  DivergenceDetector wrong_detector = detector_;
+  wrong_detector.compare_heartbeat(2, {.state = ReplicaState::kNormal,
+                                       .commit_position = {301},
+                                       .execution = {.final_index = {30}}});
+  EXPECT_NE(wrong_detector.find_divergence(), std::nullopt);
+  receive_heartbeat(2, {30}, {300});
+  EXPECT_EQ(detector_.find_disputed_index(), std::nullopt);
+  EXPECT_EQ(detector_.find_divergence(), std::nullopt);
 }
 
 TEST_F(DivergenceTest, StateHashBetweenCheckpointsIsDisputedAndThenStopsTheReplica) {
