@@ -79,7 +79,7 @@ commit needs a [vote after a gap](gap-votes.md).
 
 | Suspect | Finding |
 |---|---|
-| The limit of the entries after a gap | Reproduced at a smaller scale: with memory for 1 s of the load and a longer fetch, commits resume after the kill, and none follows from 1.2 to 1.7 s after it (`KnownIssueCommitsStopOnceTheEntriesAfterAGapFillTheirMemory`). It is not confirmed that the real runs reach their limit of 4 s |
+| The limit of the entries after a gap | Reproduced at a smaller scale: with memory for 1 s of the load and a longer fetch, commits resume after the kill, and none follows from 1.2 to 1.7 s after it ([since changed](bugs/commits_stop_when_gap_entries_fill_memory.md)). It is not confirmed that the real runs reach their limit of 4 s |
 | The throttle | Not reproduced. By the code, it then follows the one current follower, which is also a source of both fetches. Those no longer pause, because a replica with a gap never does |
 
 Neither has a small fix. A higher limit only trades memory for time, and `protocol.log_memory_bytes` already offers that. Removing it

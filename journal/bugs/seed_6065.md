@@ -10,7 +10,7 @@
   [one_way_cut_replica_stalls_catch_up](one_way_cut_replica_stalls_catch_up.md); no peer is excluded.
 - **Cost:** A replica may fetch a checkpoint although a peer that missed one call has the log. The remaining outage is
   one call timeout, 4.4 s in seed 6065.
-- **Test:** `LogStreamScenario.KnownIssueSourcesThatDropOnlyCallsDelayACheckpointByOneCallTimeout`. The three seeds pass.
+- **Test:** The three seeds pass. [A later fix](transfer_waits_for_call_timeouts.md) shortened the outage, and has the scenario.
 - **Not chosen:** Starting the transfer at the first overdue read, after 200 ms. A busy disk on the only holder would
   then cost a transfer of the whole state.
   A shorter timeout for handshakes was not built either. Timeouts decide whether a transfer may leave a gap in the history, and a

@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/call_cancellation.h"
 #include "base/peer_rpc.h"
 #include "clock/software_clock.h"
 #include "net/host_resolver.h"
@@ -83,8 +84,14 @@ class Connection {
       is_dropped = !response && count_unacknowledged_bytes() > request.size();
     }
     if (!response && !is_dropped) {
-      io_context_.run_for(deadline - read_monotonic_time());
-      if (!response) io_context_.run_for(kExtraRoundTripCount * get_round_trip());
+      do {
+        io_context_.run_for(
+            std::min(CallCancellation::kCheckInterval, deadline - read_monotonic_time()));
+        is_dropped = !response && CallCancellation::is_call_cancelled();
+      } while (!response && !is_dropped && read_monotonic_time() < deadline);
+    }
+    if (!response && !is_dropped) {
+      io_context_.run_for(kExtraRoundTripCount * get_round_trip());
       while (!response && channel_.count_read_bytes() >= read_bytes + kMinProgressBytes) {
         read_bytes = channel_.count_read_bytes();
         io_context_.run_for(extend_call());

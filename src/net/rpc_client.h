@@ -36,6 +36,7 @@ class RpcClient {
   // A handler's Error is returned unchanged, with its error_number. Any other Error names `address`
   // and has an error_number, such as ECONNREFUSED or ETIMEDOUT. When an idle connection turns out
   // to be broken the request is sent again, so methods must tolerate a repeated call.
+  // A CallCancellation can end the call before its timeout.
   Result<Bytes> call(const std::string& address, std::string_view method, ByteView request,
                      Duration timeout);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/call_cancellation.h"
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "history/jobs/orphan_store.h"
@@ -462,8 +463,13 @@ std::vector<ReplicaIndex> HistoryRepair::order_peers(uint64_t silent_mask) const
 
 std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange range) {
   if (peers_.is_empty()) return {};
+  const ReplicaIndex peer = order_peers(silent_mask_).front();
+  const CallCancellation cancellation([&] {
+    const uint64_t silent_mask = silent_mask_;
+    return (silent_mask >> peer & 1) != 0 && order_peers(silent_mask).front() != peer;
+  });
   const Result<Bytes> reply =
-      client_.call(order_peers(silent_mask_).front(), kHistoryBlocksMethod,
+      client_.call(peer, kHistoryBlocksMethod,
                    encode_values(BlockRequest{.first = range.first, .last = range.last}));
   auto blocks = reply ? decode_value<std::vector<CopiedBlock>>(*reply) : std::nullopt;
   if (!blocks || blocks->empty()) return {};

@@ -76,6 +76,7 @@ void GapVoter::start_fetcher() {
                                                    .min_position = leader.commit_position});
   const LogIndex last_index = std::max(anchor_.index, suffix.get_last_index());
   fetcher_.emplace(context_, context_.get_leader(), last_index + 1);
+  gap_start_index_ = context_.log.get_commit_point();
   fetcher_->keep_fetching_beside_stream();
   fetcher_->extend_target(leader_last_index_);
   if (suffix.get_anchor()) record_pending_index(context_.wal.get_last_sequence());
@@ -107,14 +108,24 @@ void GapVoter::poll(bool may_start) {
   // The leader has trimmed the next entry, so a majority commits without this replica.
   if (fetcher_->get_next_index() <= context_.peers[context_.get_leader()].heartbeat.base_index)
     return stop();
-  // While the log is streamed, this memory holds nothing else.
-  if (suffix.get_memory_bytes() <
-          context_.options.log_memory_bytes + context_.options.max_uncommitted_bytes ||
+  if (suffix.get_memory_bytes() < get_memory_limit() ||
       suffix.get_last_index() < anchor_.view_start_index) {
     store_entries();
     fetcher_->poll();
   }
   send_acknowledgement();
+}
+
+// While the log is streamed, this memory holds nothing else. Its last quarter is granted as the gap
+// closes, so that a long fetch slows the commits and does not stop them.
+uint64_t GapVoter::get_memory_limit() const {
+  const uint64_t max_bytes =
+      context_.options.log_memory_bytes + context_.options.max_uncommitted_bytes;
+  const LogIndex commit_point = std::max(context_.log.get_commit_point(), gap_start_index_);
+  if (commit_point >= anchor_.index) return max_bytes;
+  const double missing_share = static_cast<double>(anchor_.index - commit_point) /
+                               static_cast<double>(anchor_.index - gap_start_index_);
+  return max_bytes - static_cast<uint64_t>(static_cast<double>(max_bytes) * missing_share / 4);
 }
 
 // Only the operator gives up the suffix, which may hold acknowledged writes.

@@ -31,13 +31,15 @@ class GapVoter {
   bool is_needed();
   void start_fetcher();
   void report_unfillable_gap();
+  uint64_t get_memory_limit() const;
   void store_entries();
   void record_pending_index(WalSequence sequence);
   void send_acknowledgement();
 
   ReplicaContext& context_;
   std::optional<LogFetcher> fetcher_;
-  GapAnchor anchor_;  // Its hash is known once `fetcher_` has an answer.
+  GapAnchor anchor_;          // Its hash is known once `fetcher_` has an answer.
+  LogIndex gap_start_index_;  // The commit point when `fetcher_` started.
   LogIndex leader_commit_point_;
   LogIndex leader_last_index_;
   uint8_t designated_quorum_ = 0;

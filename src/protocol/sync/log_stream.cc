@@ -21,6 +21,8 @@ constexpr uint64_t kMaxRaisedPageBytes = 512 << 10;
 constexpr Duration kRetryInterval = 20ms;
 // A read is overdue after this time plus four times the duration of recent reads.
 constexpr Duration kMinOverdueDelay = 200ms;
+// A lost SYN delays a call by 1 s.
+constexpr Duration kLastHolderDelay = 1s;
 // A holder that has just started may refuse calls for this many rounds.
 constexpr uint32_t kMaxTransientRounds = 10;
 
@@ -123,15 +125,17 @@ bool LogStream::is_refused_by_responsive_holders(const Slot& slot) const {
          !slot.has_transient_failure;
 }
 
+Duration LogStream::get_overdue_delay(ReplicaIndex source) const {
+  return kMinOverdueDelay +
+         4 * std::max(read_duration_, context_.peers[source].round_trip.get_median());
+}
+
 // A call that the network drops fails only after seconds, even if the peer's heartbeats arrive.
 void LogStream::abandon_overdue_read(Slot& slot) {
   const Peer& peer = context_.peers[slot.source];
   if (!peer.is_alive(context_.now.monotonic) && slot.failed_round_count < kMaxTransientRounds)
     return slot.outcome.reset();
-  if (!context_.is_due(slot.read_time + kMinOverdueDelay +
-                       4 * std::max(read_duration_, peer.round_trip.get_median()))) {
-    return;
-  }
+  if (!context_.is_due(slot.read_time + get_overdue_delay(slot.source))) return;
   health_->record_missing_answer(slot.source);
   if ((find_holders(slot.first_index) & ~slot.failed_sources & ~get_unresponsive_sources()) != 0) {
     slot.outcome.reset();
@@ -260,7 +264,7 @@ std::optional<LogPage> LogStream::pop_page() {
 }
 
 bool LogStream::is_absent_from_all_peers() const {
-  if (!is_unavailable()) return false;
+  if (!has_exhausted_holders()) return false;
   const Slot& slot = slots_.front();
   const ReplicaMask silent_peers = context_.peers.select(
       [&](const Peer& peer) { return !peer.is_alive(context_.now.monotonic); });
@@ -272,7 +276,14 @@ bool LogStream::is_absent_from_all_peers() const {
          count_replicas(undecided_peers) < context_.quorums.get_majority();
 }
 
-bool LogStream::is_unavailable() const {
+bool LogStream::awaits_unresponsive_holder() const {
+  if (slots_.empty()) return false;
+  const Slot& slot = slots_.front();
+  return slot.outcome && slot.source != context_.self && is_refused_by_responsive_holders(slot) &&
+         context_.is_due(slot.read_time + get_overdue_delay(slot.source) + kLastHolderDelay);
+}
+
+bool LogStream::has_exhausted_holders() const {
   return !slots_.empty() && !slots_.front().page &&
          slots_.front().failed_round_count >= kMaxTransientRounds;
 }

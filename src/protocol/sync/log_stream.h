@@ -19,8 +19,10 @@ class LogStream {
   void poll(LogIndex last_index);
   std::optional<LogPage> pop_page();
 
-  // Whether no live replica could provide the next page. The stream keeps trying.
-  bool is_unavailable() const;
+  // Whether the reads of the next page have failed at every live replica.
+  bool has_exhausted_holders() const;
+  // Whether no responsive replica could provide the next page. The stream keeps trying.
+  bool is_unavailable() const { return has_exhausted_holders() || awaits_unresponsive_holder(); }
   // Whether every peer is known to lack the next page, by its answer or by a current heartbeat.
   bool is_absent_from_all_peers() const;
   ReplicaMask get_unresponsive_sources() const { return health_->get_unresponsive_sources(); }
@@ -54,6 +56,9 @@ class LogStream {
   void collect_read(size_t slot_index);
   // Whether a peer has answered that it lacks the page, and every other holder is unresponsive.
   bool is_refused_by_responsive_holders(const Slot& slot) const;
+  // Whether only unresponsive peers may have the next page, and its read is long overdue.
+  bool awaits_unresponsive_holder() const;
+  Duration get_overdue_delay(ReplicaIndex source) const;
   void abandon_overdue_read(Slot& slot);
   void abandon_slow_local_read(Slot& slot);
   void abandon_overtaken_read();

@@ -11,7 +11,7 @@ const LogPageEntry* StoredEntryReader::read_entry() {
     std::optional<LogPage> page = stream_.pop_page();
     if (!page) {
       // The log has no hash before its base, so it must be known to be a prefix of the peers'.
-      if (stream_.is_unavailable() &&
+      if (stream_.has_exhausted_holders() &&
           get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view())) {
         request_state_transfer(context_, next_index_, stream_.get_unresponsive_sources());
       }

@@ -51,7 +51,9 @@ Status check_staging_space(CheckpointStore& store, const DownloadPlan& plan,
 
 StateTransfer::StateTransfer(DownloadEnvironment environment, History& history,
                              TaskRunnerFactory& runner_factory)
-    : environment_(std::move(environment)),
+    : client_(environment.peers),
+      environment_{environment.options, environment.store, client_,
+                   std::move(environment.staging_directory), environment.lease_id},
       history_(history),
       selector_(environment_),
       rate_limiter_(environment_.options.bytes_per_second) {
@@ -74,6 +76,7 @@ void StateTransfer::request(TransferRequest request) {
     } else {
       workers_.front().runner->submit([this] { selector_.forget_source(); }, {});
     }
+    client_.clear_sources();
     downloaded_index_ = {};
     is_prefix_compared_ = false;
     last_round_time_ = Duration::max();
@@ -155,6 +158,7 @@ void StateTransfer::handle_round_error(const Error& error) {
 
 MonotonicTime StateTransfer::poll(MonotonicTime now) {
   if (!request_ || progress_.has_staging_ended) return kNever;
+  client_.update_sources(now, request_->sources);
   if (plan_) return start_download_steps(now);
   // A step of an abandoned round may still be writing a staged file.
   if (has_busy_worker()) return kNever;

@@ -10,6 +10,7 @@
 #include "base/metrics.h"
 #include "base/rate_limiter.h"
 #include "history/history.h"
+#include "storage/transfer/omitted_source_client.h"
 #include "storage/transfer/source_selector.h"
 
 namespace cidrel {
@@ -102,7 +103,8 @@ class StateTransfer {
   void finish_round(MonotonicTime now);
   void abandon_round();
 
-  const DownloadEnvironment environment_;
+  OmittedSourceClient client_;
+  const DownloadEnvironment environment_;  // Its calls pass through `client_`.
   History& history_;
   SourceSelector selector_;  // Used only by the first worker's tasks.
   std::optional<TransferRequest> request_;

@@ -402,7 +402,7 @@ TEST_P(LogStreamScenario, FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit) {
 }
 
 // The entries after a gap stay in memory, here those of 1 s, until the fetch has filled the gap.
-TEST_P(LogStreamScenario, KnownIssueCommitsStopOnceTheEntriesAfterAGapFillTheirMemory) {
+TEST_P(LogStreamScenario, KnownIssueCommitsSlowDownOnceTheEntriesAfterAGapFillTheirMemory) {
   options_.replica.protocol.max_uncommitted_bytes = 2 << 20;
   start_cluster_for_appends();
   for (const ReplicaIndex index : {3, 4}) get_replica(index).crash();
@@ -419,7 +419,8 @@ TEST_P(LogStreamScenario, KnownIssueCommitsStopOnceTheEntriesAfterAGapFillTheirM
   EXPECT_GT(count_commits_for(500ms), 300u);
   append_entries_for(700ms);
   const uint64_t commit_count = count_commits_for(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(commit_count, 0u), "commit_count");
+  EXPECT_GT(commit_count, 0u);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(commit_count, 300u), "commit_count");
   EXPECT_TRUE(has_gap(3) && has_gap(4));
   set_read_time_per_byte({});
   commit_credits(1, "alice", 1);
@@ -538,7 +539,7 @@ TEST_P(LogStreamScenario, TrimmedLogFallsBackToACheckpoint) {
   EXPECT_GT(count_probe_hits("protocol.checkpoint_adopted"), 0);
 }
 
-TEST_P(LogStreamScenario, KnownIssueSourcesThatDropOnlyCallsDelayACheckpointByOneCallTimeout) {
+TEST_P(LogStreamScenario, SourcesThatDropOnlyCallsDelayACheckpointByLessThanACallTimeout) {
   options_.replica.wal.catch_up_bytes = 0;
   start_cluster();
   start_load_without_log_reads(2);
@@ -552,7 +553,7 @@ TEST_P(LogStreamScenario, KnownIssueSourcesThatDropOnlyCallsDelayACheckpointByOn
   wait_until(
       "a checkpoint", [&] { return count_probe_hits("protocol.checkpoint_adopted") > 0; }, 6s);
   const Duration transfer_delay = world_.get_time() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(transfer_delay, 2s), "transfer_delay");
+  EXPECT_LT(transfer_delay, 2s);
   get_network().remove_rule(cut);
 }
 

@@ -170,6 +170,30 @@ TEST_F(StateTransferTest, NextRoundDoesNotCallASourceThatTheRequestOmits) {
   EXPECT_EQ(*silent_call_count, 0);
 }
 
+TEST_F(StateTransferTest, CancelsCallsToASourceThatIsOmittedForAsLongAsTheTransferHadRun) {
+  int cancelled_count = 0;
+  int uncancelled_count = 0;
+  auto& backend = get_peer(1).servers.get_server(0);
+  local.servers.get_server(1).register_method(
+      ReadCheckpointFileRequest::kMethod, [&](ByteView request) -> Result<Bytes> {
+        if (CallCancellation::is_call_cancelled()) {
+          ++cancelled_count;
+          return make_system_error(ETIMEDOUT, "the call was cancelled");
+        }
+        ++uncancelled_count;
+        local.scheduler.add_blocking_time(200ms);
+        return backend.dispatch(ReadCheckpointFileRequest::kMethod, request);
+      });
+  ASSERT_FALSE(transfer_state(500ms));
+  uncancelled_count = 0;
+  ASSERT_FALSE(transfer_state(450ms, {2}));
+  EXPECT_GT(uncancelled_count, 0);
+  EXPECT_EQ(cancelled_count, 0);
+  EXPECT_TRUE(transfer_state(1s, {2}));
+  EXPECT_GT(cancelled_count, 0);
+  expect_correct_state();
+}
+
 TEST_F(StateTransferTest, KeepsItsSourceOverALossyLink) {
   lost_call_period = 7;
   ASSERT_TRUE(transfer_state());
