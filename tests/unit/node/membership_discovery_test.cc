@@ -20,7 +20,7 @@ class MembershipDiscoveryTest : public testing::Test {
   // Adds a replica to the file, which reports `generation`.
   void start_replica(uint32_t generation, bool has_unproven_seal) {
     const std::string name = fmt::format("replica-{}", servers_.size());
-    const Bytes answer = encode_values(
+    Bytes answer = encode_values(
         Membership{.first_view = make_first_view(0, generation), .voters = {{"replica-0"}}},
         ReportedLog{.name = name, .has_unproven_seal = has_unproven_seal});
     RpcServer& server = *servers_.emplace_back(
