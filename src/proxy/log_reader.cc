@@ -458,6 +458,9 @@ MonotonicTime LogReader::start_due_fetches(MonotonicTime now, GroupSchedule& sch
 ReplicaIndex LogReader::choose_source(MonotonicTime now, const Group& group,
                                       std::vector<ReplicaIndex> sources) {
   std::vector<ReplicaIndex> polled = group.loading_sources;
+  // Each call to a replica that limit_unresponsive_calls() has removed would keep a worker.
+  std::erase_if(polled,
+                [&](ReplicaIndex source) { return std::ranges::count(sources, source) == 0; });
   if (polled.size() == 1) std::erase(sources, polled.front());
   if (polled.empty() ||
       (polled.size() == 1 && now >= group.second_download_time && !sources.empty()))

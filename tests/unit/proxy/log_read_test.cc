@@ -202,6 +202,21 @@ TEST_F(LogReadTest, CallsToUnreachableReplicasDoNotOccupyEveryThread) {
   for (const ConnectionId id : readers) EXPECT_THAT(clients_[id].received, StartsWith("-TRIMMED"));
 }
 
+TEST_F(LogReadTest, PollsOfAStoppedDownloadDoNotOccupyEveryThread) {
+  update_applications([](auto& application) { application.first_loaded_position = {4}; });
+  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (int count = 1; count <= 40; ++count)
+      send_command(connect_client(), {"LOG.READ", "1", std::to_string(count)});
+    scheduler_.run_for(3s);  // Two replicas download each range.
+    silent_replicas_ = unlinked_replicas_ = get_mask(index);
+    scheduler_.run_for(1500ms);
+    send_command(reader_, {"LOG.READ", "5", "1", "BLOCK", "0"});
+    EXPECT_EQ(receive_bytes(reader_, 200ms), format_entries(5, 5)) << index;
+    silent_replicas_ = unlinked_replicas_ = 0;
+    receive_bytes(reader_, 10s);
+  }
+}
+
 // Their denial is required, because they answer probes.
 TEST_F(LogReadTest, TrimmedReadsThatWaitForSilentReplicasDelayNoOtherRead) {
   update_applications([](auto& application) { application.oldest_position = {5}; });
