@@ -241,7 +241,7 @@ was a violation of safety.
 | 3710 | The proxies never find the voters | A removed founder was restarted without end at generation 0. A proxy that hears any replica of its own generation looks for no other | Open, with an expected failure. The simulated operator no longer restarts a removed member |
 | 4987 | The new epoch does not begin | The simulator's own. It waited for a history gap to count as lost while a replica was absent | It repeats no `accept-loss` from such a source |
 | 6631 | 120 s of CPU time | A long run | It passes after 170 s |
-| 6890 | No commit for 20 s | A pending voter with an empty log asks only for a checkpoint. Its only source has none, and waits in its restart for that voter | Open |
+| 6890 | No commit for 20 s | A pending voter with an empty log asks only for a checkpoint. Its only source has none, and waits in its restart for that voter | [Fixed](bugs/empty_replica_waits_for_impossible_checkpoint.md) |
 | 13921 | No fast path for 5 s | A follower's log is full, and its checkpoint is pending | Open, not diagnosed |
 
 Seeds or scenarios caught all 77 seeded bugs on 6541fbda. `complete-before-catching-up` still applied but no longer

@@ -220,6 +220,12 @@ inline reboot_machine(r) {
 #define RECORDER_QUORUM MAJORITY
 #endif
 
+#ifdef BUG_CONFIRM_WITHOUT_RECORDERS
+#define CONFIRMATION_QUORUM 0
+#else
+#define CONFIRMATION_QUORUM F
+#endif
+
 #ifdef BUG_TWO_ROLLBACKS
 #define MAY_ROLL_BACK(r) true
 #else
@@ -391,8 +397,20 @@ end:
     fi
   }
   :: d_step { role[r] == FOLLOWING && HAS(unconfirmed, r) && IS_CAUGHT_UP(r) -> confirm_disk(r) }
-  /* cidrel confirm-disk, which also ends a registration. */
-  :: d_step { OPERATOR && HAS(unconfirmed, r) && MAY_OPERATOR_CONFIRM(r) -> confirm_disk(r); resume_role(r) }
+  /* cidrel confirm-disk. It ends a registration once f peers have recorded the new incarnation, and
+   * adopts no view. The f+1 peers of any later registration then include one of them, so an
+   * original of this disk, which has the earlier incarnation, cannot pass for it. */
+  :: d_step {
+    OPERATOR && HAS(unconfirmed, r) && MAY_OPERATOR_CONFIRM(r) &&
+    (role[r] != REGISTERING || COUNT(recorders[r]) >= CONFIRMATION_QUORUM) ->
+    merged = 0;
+    for (i : 0 .. REPLICAS - 1) {
+      merged = merged + (i != r && (HAS(rolled_back, i) || !IS_SUPERSEDED(r, vector[i], vector[r])))
+    }
+    assert(role[r] != REGISTERING || merged + MAJORITY > REPLICAS - 1);
+    confirm_disk(r);
+    resume_role(r)
+  }
 #ifdef BUG_RESTART_CONFIRMS
   :: d_step { HAS(unconfirmed, r) && role[r] != REGISTERING -> unconfirmed = unconfirmed & ~BIT(r) }
 #endif

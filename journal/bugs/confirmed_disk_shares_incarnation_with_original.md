@@ -9,4 +9,5 @@
 - **Regressions:** A tester found two. The command waited for a peer with a shutdown record, which records no incarnation, so a restarting peer is
   not awaited (`ConfirmationDoesNotWaitForAPeerWithAShutdownRecord`). And the new incarnation voided the disk's name in a pending seal
   (`VoterThatIsConfirmedWhileItsSealIsPendingKeepsItsDisk`).
-- **Not changed:** A disk with a shutdown record takes none. `reboots.pml` still models a confirmation without a new incarnation.
+- **Not changed:** A disk with a shutdown record takes none.
+- **Model:** `reboots.pml` asserts that every later registration learns of that incarnation, which `BUG_CONFIRM_WITHOUT_RECORDERS` breaks.

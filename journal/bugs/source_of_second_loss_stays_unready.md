@@ -2,5 +2,6 @@
 
 - **Found by:** an independent tester (a model), on real processes.
 - **Symptom:** An idle leader reported that it was fetching the new log's checkpoint.
-- **Cause:** Only a commit ends that download's preparation; `Replica::accept_loss` does not cancel it.
-- **Fix:** Open; none was tried. It is in `docs/known-issues.md`, and has no test.
+- **Cause:** Only a commit ended the preparation of a discard.
+- **Fix:** A replica that begins to lead or follow has kept its log, and cancels that preparation.
+- **Test:** `SourceStopsFetchingTheCheckpointOfTheLogBefore` failed without the fix.

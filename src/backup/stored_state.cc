@@ -37,8 +37,8 @@ Status verify_metadata_files(FileSystem& file_system, const std::string& directo
     const bool is_metadata = name == kManifestCopyName || name.starts_with("identity.") ||
                              name.starts_with(kBootstrapRecordFileName) ||
                              name.starts_with(kMembershipFileName);
-    // The anchor is empty.
-    if (!is_metadata || name == "identity.anchor" || name.ends_with(kTemporarySuffix)) continue;
+    const bool may_be_empty = name == "identity.anchor" || name == kRebootFileName;
+    if (!is_metadata || may_be_empty || name.ends_with(kTemporarySuffix)) continue;
     if (name == kStopMarkerFileName) {
       CIDREL_RETURN_IF_ERROR(verify_stop_marker(file_system, directory));
     } else {

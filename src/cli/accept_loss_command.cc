@@ -247,7 +247,13 @@ Status accept_loss(const AcceptLossArguments& arguments) {
       fmt::print(stderr, "{}: {}\n", replica.name, response.get_error().message);
     }
   }
-  CIDREL_RETURN_IF_ERROR(wait_for_leader(client, config, plan.view, plan.lineage.id));
+  if (const auto leader = wait_for_leader(client, config, plan.view, plan.lineage.id); !leader) {
+    if (!forced) return leader.get_error();
+    return make_error(
+        "{}. The takeover is pending: it completes when a majority of the new voters meets, and "
+        "is undone if they find that the replaced log serves",
+        leader.get_error().message);
+  }
   fmt::print("The new log_id is {}.\n", format_log_id(plan.lineage.id));
   return {};
 }

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 #include <thread>
 
 #include "cli/cluster_status.h"
@@ -119,9 +120,19 @@ Status check_disk_is_not_contradicted(const MemberSurvey& survey, const std::str
            status->state == ReplicaState::kLearning || describe_refusal(status->disk_state);
   });
   holder_names.insert(holder_names.begin(), name);
-  const Status status = survey.check_commits_are_held(holder_names, [&](const std::string& other) {
+  Status status = survey.check_commits_are_held(holder_names, [&](const std::string& other) {
     return std::ranges::count(holder_names, other) == 0;
   });
+  const auto get_missing_position = [&](const std::string& holder_name) {
+    const std::optional<ReplicaStatus>& holder = survey.get_member(holder_name).status;
+    return holder ? holder->missing_archived_position : Position();
+  };
+  if (const Position position =
+          std::ranges::min(holder_names | std::views::transform(get_missing_position));
+      position != Position()) {
+    status = make_error("the archive has a write at position {}, which the logs of {} lack",
+                        position, fmt::join(holder_names, ", "));
+  }
   if (status) return {};
   return make_error(
       "nothing was changed: {}. A disk was rolled back, or the voters that hold those writes are "

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/member_survey.h"
+#include "config/member_config.h"
 #include "protocol/membership/membership_change.h"
 
 namespace cidrel {
@@ -66,6 +67,15 @@ Status remove_member(const MemberArguments& arguments) {
   CIDREL_RETURN_IF_ERROR(check_learners_hold_no_more(arguments.config_path, arguments.names));
   // The learner may have been loading its disk until now, with history that the voters lack.
   CIDREL_RETURN_IF_ERROR(client.prepare_voters(next, arguments.allows_absent_voters));
+  Member removed = *current.find_member(arguments.names);
+  const nlohmann::json status = client.fetch_statuses({removed}).front();
+  if (status.value("role", "") != "learner" ||
+      status.value("generation", 0U) != current.get_generation()) {
+    record_removed_member(removed, next);
+    // The file may have a later address than the log.
+    removed.address = find_member_config(client.get_config(), removed).address;
+    record_removed_member(removed, next);
+  }
   CIDREL_RETURN_IF_ERROR(client.commit_change(std::move(next)));
   return print_members(current);
 }

@@ -167,7 +167,7 @@ void AgreementGate::send_announcement(PeerId destination, bool needs_answer) {
                                  .name = parameters_.name,
                                  .zone = parameters_.zone,
                                  .settings = settings_},
-                    parameters_.instance_id, /*is_exit=*/false, encode_values(get_membership()),
+                    parameters_.instance_id, /*is_exit=*/false, encode_membership(get_membership()),
                     parameters_.is_replica ? encode_values(make_report().log) : Bytes(),
                     echoed_instance_id, parameters_.supported_versions));
 }

@@ -16,9 +16,11 @@ namespace {
 
 std::optional<MembershipReport> decode_answer(ByteView answer) {
   ByteReader reader(answer);
-  Membership membership;
-  if (!reader.read(membership) || !membership.validate()) return std::nullopt;
-  return decode_report(std::move(membership), reader.get_remainder());
+  MembershipReport report;
+  if (!reader.read(report.membership)) return std::nullopt;
+  if (!reader.read(report.log)) report.log = {};
+  if (!reader.read(report.membership.removed_members)) report.membership.removed_members.clear();
+  return report.membership.validate() ? std::optional(std::move(report)) : std::nullopt;
 }
 
 bool has_unproven_seal(const MembershipReport& report) { return report.log.has_unproven_seal; }
@@ -45,6 +47,10 @@ std::optional<Membership> choose_membership(std::span<const MembershipReport> re
 }
 
 }  // namespace
+
+Bytes encode_discovery_answer(const MembershipReport& report) {
+  return encode_values(report.membership, report.log, report.membership.removed_members);
+}
 
 std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const Config& config,
                                                        Duration timeout,

@@ -16,8 +16,13 @@ namespace cidrel {
 inline constexpr std::string_view kMembershipMethod = "membership";
 // Takes the name of the called node and a Membership. See MembershipPusher.
 inline constexpr std::string_view kOfferMembershipMethod = "offer_membership";
+// The name in an offer to one of Membership::removed_members. No node adopts that offer.
+inline constexpr std::string_view kRemovedReceiverName;
 inline constexpr std::string_view kReportRequest = "report";
 inline constexpr Duration kDiscoveryTimeout = 500ms;
+
+// For kMembershipMethod with kReportRequest.
+Bytes encode_discovery_answer(const MembershipReport& report);
 
 // Whether the replica with that name may be called. An empty function admits all.
 using ReplicaFilter = std::function<bool(const std::string& name)>;

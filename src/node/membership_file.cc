@@ -17,7 +17,8 @@ struct TokenFile {
 constexpr std::array<TokenFile, 2> kTokenFiles{
     {{"membership.disk-id", &EntryTokens::disk_id}, {"membership.boot-id", &EntryTokens::boot_id}}};
 
-constexpr std::string_view kRebootFileName = "membership.rebooted";
+constexpr BlockFormat kSealFormat{"seal", 1};
+constexpr std::string_view kUnprovenSealFileName = "membership.unproven";
 
 constexpr BlockFormat kReserveFormat{"reserve", 1};
 constexpr std::string_view kReserveFileName = "membership.reserve";
@@ -63,7 +64,19 @@ Result<std::optional<Membership>> read_membership(FileSystem& file_system,
 Status write_membership(FileSystem& file_system, const std::string& directory,
                         const Membership& membership) {
   return write_using_reserve(file_system, directory, kMembershipFileName, kMembershipFormat,
-                             encode_values(membership));
+                             encode_membership(membership));
+}
+
+LogPoint read_unproven_seal(FileSystem& file_system, const std::string& directory) {
+  const Result<Bytes> encoded =
+      read_metadata_file(file_system, join_path(directory, kUnprovenSealFileName), kSealFormat);
+  return encoded ? decode_value<LogPoint>(*encoded).value_or(LogPoint()) : LogPoint();
+}
+
+Status write_unproven_seal(FileSystem& file_system, const std::string& directory,
+                           const LogPoint& seal) {
+  return write_using_reserve(file_system, directory, kUnprovenSealFileName, kSealFormat,
+                             encode_values(seal));
 }
 
 Error describe_removed_member(std::string_view name, const Membership& membership) {
@@ -112,7 +125,13 @@ Result<EntryTokens> EntryTokenFiles::issue_tokens(Random& random) {
 
 Status EntryTokenFiles::store_reboot_with_record() {
   has_rebooted_with_record_ = true;
-  return write_using_reserve(*file_system_, directory_, kRebootFileName, kTokenFormat, {});
+  const Status status =
+      write_using_reserve(*file_system_, directory_, kRebootFileName, kTokenFormat, {});
+  if (status || !is_resource_exhaustion(status.get_error())) return status;
+  // An empty file takes no block, and need not outlast a power loss.
+  CIDREL_RETURN_IF_ERROR(file_system_->open_file(join_path(directory_, kRebootFileName),
+                                                 OpenMode::kCreate, Caching::kBuffered));
+  return {};
 }
 
 Status EntryTokenFiles::replace_tokens(const EntryTokens& tokens) {

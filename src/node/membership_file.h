@@ -9,12 +9,20 @@
 namespace cidrel {
 
 inline constexpr std::string_view kMembershipFileName = "membership";
+// Only its existence matters. See EntryTokenFiles::store_reboot_with_record().
+inline constexpr std::string_view kRebootFileName = "membership.rebooted";
 
 // Returns nothing if the file is missing or damaged. The other members then supply its content.
 Result<std::optional<Membership>> read_membership(FileSystem& file_system,
                                                   const std::string& directory);
 Status write_membership(FileSystem& file_system, const std::string& directory,
                         const Membership& membership);
+
+// The last seal that was adopted without a proof; see ReportedLog::has_unproven_seal. It has index
+// 0 if the file is missing or unreadable.
+LogPoint read_unproven_seal(FileSystem& file_system, const std::string& directory);
+Status write_unproven_seal(FileSystem& file_system, const std::string& directory,
+                           const LogPoint& seal);
 
 // The fatal Error of the replica `name`, whose directory `membership` lacks.
 Error describe_removed_member(std::string_view name, const Membership& membership);

@@ -33,8 +33,12 @@ void MembershipPusher::push_membership(MonotonicTime now) {
   std::erase_if(receivers, [&](const AgreementGate::SilentNode& node) {
     return !permits_call(plan, name_, node.name, kDiscoveryTimeout);
   });
-  if (receivers.empty()) return;
   receivers.resize(std::min(receivers.size(), kMaxReceiverCount));
+  for (const Member& member : gate_.get_membership().removed_members) {
+    if (permits_call(plan, name_, member.name, kDiscoveryTimeout))
+      receivers.push_back({std::string(kRemovedReceiverName), member.address});
+  }
+  if (receivers.empty()) return;
   next_push_time_ = kNever;
   if (!runner_) runner_ = runner_factory_.create_runner("member-push", TaskPriority::kBackground);
   runner_->submit(
@@ -47,7 +51,8 @@ void MembershipPusher::push_membership(MonotonicTime now) {
         for (const AgreementGate::SilentNode& node : receivers) {
           threads.emplace_back([&] {
             std::ignore = client.call(node.address, kOfferMembershipMethod,
-                                      encode_values(node.name, membership), kDiscoveryTimeout);
+                                      encode_values(node.name) + encode_membership(membership),
+                                      kDiscoveryTimeout);
           });
         }
       },

@@ -11,7 +11,8 @@ namespace cidrel {
 
 // Offers a member's Membership over TCP to the nodes that send it no datagram. A restarted proxy or
 // an emptied replica whose file lists no running member can learn it in no other way: a datagram
-// needs the proxy's session or the replica's slot. For the loop's thread.
+// needs the proxy's session or the replica's slot. Nor can a removed member that serves a replaced
+// log. For the loop's thread.
 class MembershipPusher {
  public:
   MembershipPusher(std::string name, const AgreementGate& gate, UdpTransport& transport,

@@ -363,17 +363,21 @@ class NodeRuntime::Implementation {
     // A stalled replica still names the members.
     const Result<MembershipReport> report = call_on_loop<MembershipReport>(
         *loop_, kDiscoveryTimeout / 2, [this] { return gate_->make_report(); });
-    return report ? encode_values(report->membership, report->log)
-                  : encode_values(copy_membership());
+    return encode_discovery_answer(report ? *report : MembershipReport{copy_membership()});
   }
 
   // On a thread of the RPC server. A node that a member has ever agreed with needs no offer.
   Result<Bytes> receive_offer(ByteView request) {
-    CIDREL_ASSIGN_OR_RETURN(const Membership membership,
-                            decode_membership_offer(request, node_.name));
-    CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(*loop_, kAdminTimeout, [this, membership] {
-      if (gate_->get_agreement_time() == MonotonicTime::min())
-        handle_announcement({.membership = membership, .is_unsolicited = true});
+    const Result<Membership> successor = decode_membership_offer(request, kRemovedReceiverName);
+    CIDREL_ASSIGN_OR_RETURN(Membership membership,
+                            successor ? successor : decode_membership_offer(request, node_.name));
+    const MembershipReport report{.membership = std::move(membership),
+                                  .is_unsolicited = true,
+                                  .is_for_removed_member = successor.is_ok()};
+    CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(*loop_, kAdminTimeout, [this, report] {
+      if (report.is_for_removed_member ? kind_ == NodeKind::kReplica
+                                       : gate_->get_agreement_time() == MonotonicTime::min())
+        handle_announcement(report);
       return Status();
     }));
     return Bytes();

@@ -273,6 +273,8 @@ void Replica::end_role(ReplicaState next_state) {
       "state {} after state {}", static_cast<int>(next_state), static_cast<int>(context_.state));
   catch_up_.handle_role_change(next_state);
   gap_voter_.stop();
+  // A further accepted loss has kept the log.
+  if (next_state == ReplicaState::kNormal) context_.execution.cancel_discard();
   leader_.reset();
   follower_.reset();
   view_change_.reset();

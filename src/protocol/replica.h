@@ -148,6 +148,8 @@ class Replica {
   void discard_unestablished_log(ClockReading now);
   // Stops taking part, and keeps the disk, which may hold the last copy of some writes.
   void stop_on_contradiction(std::string reason);
+  // Also marks a voter's disk incomplete, so that a restart does not resume under the same LogId.
+  void stop_on_fork(std::string reason);
   bool has_learner_source() const { return learner_ && learner_->has_source(); }
   uint64_t get_view_epoch() const { return get_epoch(context_.get_view()); }
   // Returns what the next Replica starts from, whose pool must outlive this one. Only

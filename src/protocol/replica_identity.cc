@@ -74,6 +74,11 @@ void Replica::discard_unestablished_log(ClockReading now) {
   if (context_.execution.prepare_discard()) clear_log_and_state();
 }
 
+void Replica::stop_on_fork(std::string reason) {
+  if (context_.self != kLearnerIndex && !recovery_) start_recovery("the log_id has two histories");
+  stop_on_contradiction(std::move(reason));
+}
+
 void Replica::join_majority_log(const LineageTracker::MajorityLog& majority) {
   const bool is_new = is_newly_formatted();
   log_event(LogLevel::kInfo, "log_joined", "joining log_id {:?}, which a majority has joined",

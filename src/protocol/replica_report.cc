@@ -38,6 +38,7 @@ ReplicaStatus Replica::get_status() const {
     status.gap_anchor_index = anchor->index;
     status.gap_last_index = context_.gap_suffix.get_last_index();
   }
+  status.missing_archived_position = commit_witnesses_.find_missing_archived_position();
   // A disk without a write-ahead log of its own has never been normal, yet its checkpoint belongs
   // to an epoch. `accept-loss` ranks it there.
   const uint64_t commit_epoch = get_epoch(context_.get_commit_view());

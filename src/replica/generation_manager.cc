@@ -64,6 +64,7 @@ Result<std::unique_ptr<GenerationManager>> GenerationManager::open(Parameters pa
     CIDREL_RETURN_IF_ERROR(token_files.store_reboot_with_record());
   std::unique_ptr<GenerationManager> manager(
       new GenerationManager(std::move(parameters), std::move(token_files)));
+  manager->unsolicited_seal_ = read_unproven_seal(file_system, manager->parameters_.directory);
   manager->is_founding_ = restored.metadata.is_newly_formatted();
   CIDREL_RETURN_IF_ERROR(manager->record_initial_membership(restored));
   // A Membership that a peer has supplied may make the member a learner, which drops those entries.
@@ -79,6 +80,7 @@ Result<std::unique_ptr<GenerationManager>> GenerationManager::open(Parameters pa
   manager->awaits_confirmation_ = manager->may_have_later_voters(restored);
   manager->poll_time_ = now.monotonic;
   manager->build_replica(std::move(restored), now);
+  manager->is_takeover_paused_ = manager->has_unfinished_takeover();
   // Without it, the member issues no tokens.
   std::ignore = reserve_membership_space(file_system, manager->parameters_.directory);
   manager->is_provisional_ =
@@ -108,8 +110,7 @@ Status GenerationManager::record_initial_membership(const RestoredReplica& resto
 }
 
 // No peer vouches for a sole voter's disk. If that disk may be an old one, the file's further
-// replicas, or two of its learners, may be the voters of a generation that it has forgotten. A copy
-// resumes under a new LogId, so it does not wait for its learners.
+// replicas, or two of its learners, may be the voters of a generation that it has forgotten.
 bool GenerationManager::may_have_later_voters(const RestoredReplica& restored) const {
   const ReplicaIdentity& identity = parameters_.identity;
   if (membership_.get_voter_count() != 1 ||
@@ -118,9 +119,8 @@ bool GenerationManager::may_have_later_voters(const RestoredReplica& restored) c
   }
   const bool is_rebooted = identity.disk_trust == DiskTrust::kOriginal &&
                            identity.lacks_high_water_mark && !parameters_.trusts_rebooted_disks;
-  return parameters_.member.unknown_replicas.empty()
-             ? is_rebooted && membership_.learners.size() >= 2
-             : is_rebooted || identity.disk_trust == DiskTrust::kCopied;
+  return (is_rebooted || identity.disk_trust == DiskTrust::kCopied) &&
+         (!parameters_.member.unknown_replicas.empty() || membership_.learners.size() >= 2);
 }
 
 // A ready replica has a serving majority of its generation, so that is no wrong guess.
@@ -147,7 +147,8 @@ Status GenerationManager::confirm_disk(ClockReading now) {
 
 Status GenerationManager::accept_loss(ClockReading now, const LossPlan& plan) {
   CIDREL_RETURN_IF_ERROR(replica_->accept_loss(now, plan));
-  awaits_confirmation_ = false;
+  awaits_confirmation_ = is_takeover_paused_ = false;
+  takeover_deadline_ = now.monotonic + kTakeoverLease;
   return {};
 }
 
@@ -174,12 +175,18 @@ ReplicaStatus GenerationManager::get_status() const {
         is_copy ? "" : ", or run `cidrel confirm-disk`");
     if (parameters_.member.unknown_replicas.empty()) {
       status.reason = fmt::format(
-          "this disk has rebooted, and its only voter is {}, but the learners {} may have become "
-          "voters since; start one that has copied the log. If the disk was not rolled back, "
-          "`cidrel confirm-disk` resumes "
-          "without them",
-          parameters_.member.name, fmt::join(list_member_names(membership_.learners), ", "));
+          "this disk {}, and its only voter is {}, but the learners {} may have become voters "
+          "since; start all of them, with their copies of the log. {}",
+          is_copy ? "is a copy" : "has rebooted", parameters_.member.name,
+          fmt::join(list_member_names(membership_.learners), ", "),
+          is_copy ? "If one is lost, see `cidrel accept-loss`"
+                  : "If the disk was not rolled back, `cidrel confirm-disk` resumes without them");
     }
+  } else if (is_takeover_paused_) {
+    if (status.state == ReplicaState::kDiverged) return status;
+    status.reason =
+        "its accept-loss --voters is unfinished. It goes on once a majority of the new voters "
+        "answers, and is undone if the replaced log serves";
   } else if (is_suspended()) {
     status.state = ReplicaState::kLearning;
     status.is_leader = false;
@@ -199,6 +206,7 @@ ReplicaStatus GenerationManager::get_status() const {
 
 Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
   poll_time_ = now.monotonic;
+  is_takeover_paused_ = has_unfinished_takeover() && now.monotonic >= takeover_deadline_;
   if (!save_uncommitted_writes(now.monotonic)) [[unlikely]]
     return save_time_;
   MonotonicTime wake_time = kNever;
@@ -306,9 +314,10 @@ Error GenerationManager::leave_cluster(const Membership& next) {
 Status GenerationManager::adopt_offer(ClockReading now) {
   using Action = MembershipDecision::Action;
   auto [action, report, reason] = *std::exchange(offer_, std::nullopt);
-  if (action == Action::kStop) {
+  if (action == Action::kStop || action == Action::kStopOnFork) {
     if (role_ == MemberRole::kSuspended) role_ = MemberRole::kLearner;
-    replica_->stop_on_contradiction(std::move(reason));
+    action == Action::kStopOnFork ? replica_->stop_on_fork(std::move(reason))
+                                  : replica_->stop_on_contradiction(std::move(reason));
     selector_ = {};  // Its log no longer counts as having served recently.
     return {};
   }
@@ -326,6 +335,7 @@ Status GenerationManager::adopt_offer(ClockReading now) {
         token_files_, EntryTokenFiles::open(parameters_.file_system, parameters_.directory,
                                             /*is_disk_intact=*/false, /*is_same_boot=*/false));
     needs_rewind_ = action == Action::kRewind;
+    is_isolated_ = false;
     needs_rebuild_ = true;
   }
   if (action == Action::kJoinSuccessor && next.is_same_generation(membership_) &&
@@ -376,6 +386,8 @@ bool GenerationManager::save_uncommitted_writes(MonotonicTime now) {
 
 void GenerationManager::store_membership(MonotonicTime now) {
   Status status = token_files_.replace_tokens(inherited_tokens_);
+  if (status && has_unproven_seal())
+    status = write_unproven_seal(parameters_.file_system, parameters_.directory, membership_.seal);
   if (status) {
     inherited_tokens_ = {};
     status = write_membership(parameters_.file_system, parameters_.directory, membership_);

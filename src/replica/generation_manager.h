@@ -56,7 +56,8 @@ class GenerationManager final : public MembershipFollower {
   const Membership& get_membership() const { return membership_; }
   // While true, the replica must get no message and no command.
   bool is_suspended() const {
-    return role_ == MemberRole::kSuspended || needs_rebuild_ || awaits_confirmation_;
+    return role_ == MemberRole::kSuspended || needs_rebuild_ || awaits_confirmation_ ||
+           is_takeover_paused_;
   }
   ReplicaStatus get_status() const;
   void report_metrics(MetricSink& sink) const;
@@ -85,14 +86,21 @@ class GenerationManager final : public MembershipFollower {
   Status propose_seal(ClockReading now, Membership next);
 
  private:
+  // It spans several discoveries.
+  static constexpr Duration kTakeoverLease = 3s;
+
   GenerationManager(Parameters parameters, EntryTokenFiles token_files);
 
   Status record_initial_membership(const RestoredReplica& restored);
   bool may_have_later_voters(const RestoredReplica& restored) const;
   void confirm_initial_membership(MonotonicTime now);
+  bool has_unproven_seal() const;  // See ReportedLog.
   void offer_membership(const Membership& membership);
   Status check_forced_membership(const Membership& forced,
                                  const std::optional<LossPlan>& plan) const;
+  // Whether the replica has accepted a takeover whose log no majority is known to have joined.
+  bool has_unfinished_takeover() const;
+  void review_unfinished_takeover(std::span<const MembershipReport> reports);
   bool is_member_of(const Membership& next) const;
   Error leave_cluster(const Membership& next);
   EntryTokens find_inheritable_tokens(const Membership& next) const;
@@ -124,14 +132,19 @@ class GenerationManager final : public MembershipFollower {
   bool is_founding_ = false;
   Versions founding_versions_ = parameters_.member.supported_versions;  // Every founder has them.
   bool is_stored_ = false;  // Whether the directory has any Membership.
-  // The directory was empty, and the replica has not been ready since.
   // The last discovery has found no majority of this generation's voters, and no serving member.
   bool is_isolated_ = false;
   LogPoint unsolicited_seal_;  // The last that was adopted because of that.
+  // The directory was empty, and the replica has not been ready since.
   bool is_provisional_ = false;
   MonotonicTime readiness_check_time_;
   std::optional<Membership> correction_;
   bool awaits_confirmation_ = false;  // See may_have_later_voters().
+  // An unfinished takeover proceeds until this time, which the command or a discovery sets.
+  MonotonicTime takeover_deadline_ = MonotonicTime::min();
+  bool is_takeover_paused_ = false;
+  // Since when a previous voter has answered with the replaced log, without serving it.
+  MonotonicTime predecessor_time_ = kNever;
   bool prefers_previous_voters_ = true;
   MonotonicTime source_time_;  // When a pending voter last had a source.
   std::unique_ptr<Replica> replica_;

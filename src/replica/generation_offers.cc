@@ -15,14 +15,18 @@ ReportedLog GenerationManager::describe_log() {
                   .is_serving = !is_suspended() && membership_.epoch >= get_epoch(own.view) &&
                                 replica_->is_log_serving()};
   is_isolated_ &= !log.is_serving;
-  log.has_unproven_seal =
-      membership_.seal == unsolicited_seal_ && own.log.get_commit_point() < unsolicited_seal_.index;
+  log.has_unproven_seal = has_unproven_seal();
   log.has_served_recently = selector_.record_service(poll_time_, log.is_serving) &&
                             membership_.find_voter_index(parameters_.member.name);
   // An empty disk may have the ID that `cidrel format` drew.
   if (!own.is_blank() || !own.lineage.replaced_ids.empty() || log.is_serving)
     log.lineage = own.lineage;
   return log;
+}
+
+bool GenerationManager::has_unproven_seal() const {
+  return membership_.seal == unsolicited_seal_ &&
+         replica_->get_log().get_commit_point() < unsolicited_seal_.index;
 }
 
 bool GenerationManager::handle_announcement(const MembershipReport& report) {
@@ -63,23 +67,65 @@ void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) 
                  std::ranges::none_of(reports, [&](const MembershipReport& report) {
                    return is_in_generation(report) && report.log.is_serving;
                  });
+  if (has_unfinished_takeover()) review_unfinished_takeover(reports);
   // The replica is between two logs, or the next poll() changes its Membership anyway.
   if (parameters_.execution.is_discarding() || offer_) return;
-  offer_ =
-      selector_.evaluate_discovery(poll_time_, replica_->describe_member(membership_), reports);
+  LocalMember own = replica_->describe_member(membership_);
+  own.has_unproven_seal = has_unproven_seal();
+  offer_ = selector_.evaluate_discovery(poll_time_, own, reports);
   // A member with an empty disk, or without its file, has its Membership from this voter. Release
   // 0.4.0 reports no log that would show this.
-  const auto vouches_for_generation = [&](const MembershipReport& report) {
-    return report.log.name != parameters_.member.name && is_in_generation(report) &&
-           report.log.lineage.id != LogId{};
+  const auto vouches_for_generation = [&](const Member& learner) {
+    return std::ranges::any_of(reports, [&](const MembershipReport& report) {
+      return report.log.name == learner.name && is_in_generation(report) &&
+             report.log.lineage.id != LogId{};
+    });
   };
   const auto has_later_view = [&](const MembershipReport& report) {
     return report.log.view >= make_first_view(membership_.epoch, membership_.get_generation() + 1);
   };
-  if (!offer_ && parameters_.member.unknown_replicas.empty() &&
-      std::ranges::any_of(reports, vouches_for_generation) &&
+  // Any one learner and this voter are a majority of three, whose change the others may have
+  // missed.
+  if (!offer_ && parameters_.member.unknown_replicas.empty() && !membership_.learners.empty() &&
+      std::ranges::all_of(membership_.learners, vouches_for_generation) &&
       std::ranges::none_of(reports, has_later_view))
     awaits_confirmation_ = false;
+}
+
+bool GenerationManager::has_unfinished_takeover() const {
+  return replica_->get_view_epoch() > membership_.epoch && is_provisional(membership_) &&
+         !replica_->get_lineage().is_established && !replica_->is_recovering();
+}
+
+// The command may have failed long ago, and the replaced log may have resumed since. So the new
+// voters establish their log only after one discovery has found their majority without that log.
+void GenerationManager::review_unfinished_takeover(std::span<const MembershipReport> reports) {
+  // It outlasts a start of the previous voters, and their view change.
+  constexpr Duration kPredecessorTimeout = 10s;
+  const LogLineage& lineage = replica_->get_lineage();
+  size_t acceptor_count = 0;
+  bool is_established = false;
+  const MonotonicTime previous_time = std::exchange(predecessor_time_, kNever);
+  for (const MembershipReport& report : reports) {
+    const ReportedLog& log = report.log;
+    if (log.lineage.id == lineage.id ||
+        (lacks_reported_log(report) && report.membership.is_same_generation(membership_))) {
+      ++acceptor_count;
+      is_established |= log.lineage.is_established || report.membership.epoch > membership_.epoch;
+    } else if (const Member* member = membership_.find_member(log.name);
+               member && std::ranges::count(membership_.previous_voters, member->slot) > 0 &&
+               !report.membership.is_same_generation(membership_) &&
+               lineage.replaces_log(log.lineage.id)) {
+      predecessor_time_ = std::min(previous_time, poll_time_);
+    }
+  }
+  const bool is_predecessor_serving = std::ranges::any_of(
+      lineage.replaced_ids, [&](LogId id) { return is_log_served(reports, id); });
+  if (is_predecessor_serving) predecessor_time_ = poll_time_;
+  const bool awaits_predecessor =
+      predecessor_time_ != kNever && poll_time_ < predecessor_time_ + kPredecessorTimeout;
+  if (is_established || (2 * acceptor_count > membership_.voters.size() && !awaits_predecessor))
+    takeover_deadline_ = poll_time_ + kTakeoverLease;
 }
 
 void GenerationManager::offer_membership(const Membership& membership) {
@@ -127,7 +173,7 @@ Status GenerationManager::force_membership(ClockReading now, const Membership& f
     is_stored_ = true;
     build_replica(replica_->release_state(), now);
   }
-  return plan ? replica_->accept_loss(now, *plan) : Status();
+  return plan ? accept_loss(now, *plan) : Status();
 }
 
 // Tokens that `next` has merely carried over say nothing about the disk that this voter has now.

@@ -106,6 +106,8 @@ void add_replica_status_fields(const ReplicaStatus& status, nlohmann::json& outp
   const auto write_field = [&](const char* name, uint64_t value) { output[name] = value; };
   visit_integer_fields(status, write_field);
   if (status.gap_last_index != LogIndex{}) visit_gap_fields(status, write_field);
+  if (status.missing_archived_position != Position())
+    output["missing_archived_position"] = status.missing_archived_position.value;
 }
 
 Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
@@ -129,6 +131,7 @@ Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
                          [&](const char* name, uint64_t& value) { value = input.at(name); });
     visit_gap_fields(
         status, [&](const char* name, uint64_t& value) { value = input.value(name, uint64_t{0}); });
+    status.missing_archived_position = {input.value("missing_archived_position", uint64_t{0})};
     // The field lists names, which only a configuration could resolve.
     if (!input.value("awaited_shutdown_peers", nlohmann::json::array()).empty())
       status.awaited_shutdown_peers = ~ReplicaMask{0};
@@ -139,7 +142,7 @@ Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
 }
 
 nlohmann::json make_membership_request(const Membership& membership) {
-  const Bytes encoded = encode_values(membership);
+  const Bytes encoded = encode_membership(membership);
   return {{"membership", std::vector<uint8_t>(encoded.begin(), encoded.end())}};
 }
 

@@ -27,12 +27,12 @@ def try_append(cluster, request_id):
         return None
 
 
-def restart_voters(cluster, change_directory):
+def restart_voters(cluster, change_directory, started_names=VOTERS):
     cluster.kill_nodes("proxy-0")
     power_off_replicas(cluster, *VOTERS)
     for name in VOTERS:
         change_directory(cluster.get_data_directory(name), cluster.directory / f"snapshot-{name}")
-    for name in *VOTERS, "proxy-0":
+    for name in *started_names, "proxy-0":
         cluster.start_node(name)
 
 
@@ -45,14 +45,14 @@ def commit_after_snapshot(cluster):
         wait_until(lambda: try_append(cluster, request_id))
 
 
-def roll_back_voters(cluster):
+def roll_back_voters(cluster, started_names=VOTERS):
     def roll_back(directory, snapshot):
         for path in list(filter(Path.is_file, directory.rglob("*"))):
             if not (snapshot / path.relative_to(directory)).exists():
                 path.unlink()
         roll_back_in_place(snapshot, directory)
 
-    restart_voters(cluster, roll_back)
+    restart_voters(cluster, roll_back, started_names)
 
 
 def assert_service_stops(cluster, cause):
@@ -80,6 +80,37 @@ def test_learner_stops_rolled_back_voters(start_cluster, is_learner_late):
     assert_service_stops(cluster, "a learner")
     # A diverged learner may not have executed its log again.
     assert cluster.get_node_status(LEARNER)["commit_point"] >= commit_point
+
+
+def test_voters_that_a_later_generation_contradicts_resume_only_under_a_new_log_id(start_cluster):
+    cluster = start_cluster(*SHAPE)
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    log_id = cluster.get_node_status(LEARNER)["log_id"]
+    commit_after_snapshot(cluster)
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    cluster.kill_nodes(LEARNER, "replica-4")
+    seal_index = max(cluster.get_node_status(name)["commit_point"] for name in VOTERS)
+    roll_back_voters(cluster)
+    for number in range(seal_index):
+        wait_until(lambda: try_append(cluster, number))
+    wait_until(lambda: all(cluster.get_node_status(name)["commit_point"] > seal_index
+                           for name in VOTERS))
+    cluster.start_node(LEARNER)
+    wait_until(lambda: all(cluster.get_node_status(name)["protocol_state"] == "diverged"
+                           for name in VOTERS))
+    cluster.kill_nodes(LEARNER)
+    for name in VOTERS:
+        cluster.stop_node(name)
+    for name in VOTERS:
+        cluster.start_node(name)
+        assert cluster.get_node_status(name)["disk_state"] == "incomplete"
+    cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    cluster.start_node(LEARNER)
+    cluster.wait_until_ready(*VOTERS, LEARNER, "proxy-0")
+    assert cluster.get_node_status(LEARNER)["log_id"] != log_id
+    assert cluster.connect_client().execute_command("REQUEST.GET", seal_index - 1)
 
 
 @pytest.mark.parametrize("is_archive_late", [False, True])
@@ -111,6 +142,16 @@ def test_archive_stops_rolled_back_voters(start_cluster, tmp_path, is_archive_la
                                                check=False).returncode == 0)
     wait_until(lambda: try_append(cluster, "resumed"))
     assert cluster.get_node_status("replica-0")["log_id"] != log_id
+
+
+def test_confirm_disk_refuses_disks_that_the_archive_contradicts(start_cluster, tmp_path):
+    cluster = archive_after_snapshot(start_cluster, tmp_path)
+    roll_back_voters(cluster, VOTERS[:2])
+    for name in VOTERS[:2]:
+        wait_until(lambda: cluster.get_node_status(name).get("missing_archived_position") == 6)
+    result = cluster.run_with_config("confirm-disk", VOTERS[0], check=False)
+    assert result.returncode == 1 and "the archive has a write at position 6" in result.stderr
+    assert cluster.get_node_status(VOTERS[0])["disk_state"] != "confirmed"
 
 
 def archive_after_snapshot(start_cluster, archive):

@@ -1,6 +1,7 @@
 """Voters whose list of members is outdated, after a rollback or a takeover."""
 
 import contextlib
+import re
 import shutil
 import subprocess
 import time
@@ -44,7 +45,7 @@ def take_snapshot(cluster, name):
     return shutil.copytree(cluster.get_data_directory(name), cluster.directory / "snapshot")
 
 
-def roll_back_sole_voter(start_cluster, absent_names):
+def roll_back_sole_voter(start_cluster, absent_names, is_copy=False):
     """Returns a cluster whose replica-0 starts from before its two learners became voters."""
     cluster = start_founders(start_cluster, 1, 2)
     cluster.wait_until_ready()
@@ -59,13 +60,19 @@ def roll_back_sole_voter(start_cluster, absent_names):
                            for name in later_voters))
     cluster.kill_nodes("proxy-0", *later_voters)
     power_off_replicas(cluster, "replica-0")
-    roll_back_in_place(snapshot, cluster.get_data_directory("replica-0"))
+    directory = cluster.get_data_directory("replica-0")
+    if is_copy:
+        shutil.rmtree(directory)
+        snapshot.rename(directory)
+    else:
+        roll_back_in_place(snapshot, directory)
     start_nodes(cluster, [*absent_names, "replica-0", "proxy-0"])
     return cluster
 
 
-def test_rolled_back_sole_voter_waits_for_its_learners(start_cluster):
-    cluster = roll_back_sole_voter(start_cluster, [])
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_rolled_back_sole_voter_waits_for_its_learners(start_cluster, is_copy):
+    cluster = roll_back_sole_voter(start_cluster, [], is_copy)
     assert "may have become voters" in cluster.get_node_status("replica-0")["reason"]
     cluster.get_node_status("proxy-0")
     with pytest.raises(redis.ResponseError):
@@ -84,27 +91,37 @@ def test_later_voter_with_a_damaged_list_does_not_vouch_for_a_sole_voter(start_c
     assert cluster.get_node_status("replica-0")["awaits_disk_confirmation"]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals a reboot beside one learner")
 def test_rolled_back_sole_voter_distrusts_a_learner_that_missed_the_change(start_cluster):
     cluster = roll_back_sole_voter(start_cluster, ["replica-2"])
-    try:
-        wait_until(lambda: is_ready(cluster, "replica-0"), timeout=20)
-    except AssertionError:
-        return
-    raise KnownIssue("replica-0 serves its old log")
+    cluster.get_node_status("replica-2")
+    time.sleep(DISCOVERY_SECONDS)
+    assert cluster.get_node_status("replica-0")["awaits_disk_confirmation"]
+    cluster.start_node("replica-1")
+    wait_until(lambda: cluster.get_node_status("replica-0")["generation"] == 3)
 
 
-def test_rebooted_sole_voter_needs_one_learner_or_the_operator(start_cluster):
+def test_rebooted_sole_voter_needs_its_learners_or_the_operator(start_cluster):
     cluster = start_founders(start_cluster, 1, 2)
     cluster.wait_until_ready()
     cluster.kill_nodes("replica-1", "replica-2")
     for end_wait in (lambda: cluster.run_with_config("confirm-disk", "replica-0"),
-                     lambda: cluster.start_node("replica-1")):
+                     lambda: start_nodes(cluster, list_names(1, 2))):
         power_off_replicas(cluster, "replica-0")
         cluster.start_node("replica-0")
         assert cluster.get_node_status("replica-0")["awaits_disk_confirmation"]
         end_wait()
         cluster.wait_until_ready("replica-0", "proxy-0")
+
+
+def test_copy_of_a_sole_voter_resumes_beside_its_learners(start_cluster):
+    cluster = start_founders(start_cluster, 1, 2)
+    cluster.connect_client().execute_command("LOG.APPEND", "kept", "x")
+    cluster.wait_until_ready()
+    snapshot = take_snapshot(cluster, "replica-0")
+    shutil.rmtree(cluster.get_data_directory("replica-0"))
+    snapshot.rename(cluster.get_data_directory("replica-0"))
+    cluster.start_node("replica-0")
+    cluster.wait_until_ready("replica-0")
 
 
 def test_format_refuses_while_a_proxy_reaches_the_grown_cluster(start_cluster):
@@ -161,11 +178,15 @@ def replace_standby_after_takeover(start_cluster, removed_names):
     return cluster, text
 
 
+def wait_until_replaced(cluster):
+    wait_until(lambda: all("accept-loss has replaced" in cluster.get_node_status(name)["reason"]
+                           for name in OLD_VOTERS))
+
+
 def test_old_voters_stop_for_a_successor_whose_voters_they_do_not_know(start_cluster):
     cluster, text = replace_standby_after_takeover(start_cluster, [])
     try:
-        wait_until(lambda: all("accept-loss has replaced" in cluster.get_node_status(name)["reason"]
-                               for name in OLD_VOTERS))
+        wait_until_replaced(cluster)
     finally:
         cluster.config_path.write_text(text)
     cluster.kill_nodes(*OLD_VOTERS)
@@ -184,13 +205,33 @@ def test_serving_old_voters_find_their_successor_in_their_present_file(start_clu
     wait_until(lambda: all("belongs to no member" in cluster.read_log(name) for name in OLD_VOTERS))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals an outage of the standby")
 def test_removed_old_voters_stop_without_any_address_of_their_successor(start_cluster):
     cluster, text = replace_standby_after_takeover(start_cluster, OLD_VOTERS)
     try:
-        time.sleep(ANNOUNCEMENT_SECONDS)
-        if any(cluster.get_status()[name].get("role") in ("leader", "follower")
-               for name in OLD_VOTERS):
-            raise KnownIssue("the old voters serve")
+        wait_until_replaced(cluster)
     finally:
         cluster.config_path.write_text(text)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals a clone of a stopped standby")
+def test_old_voters_stop_for_a_successor_that_has_moved_under_its_names(start_cluster):
+    cluster = start_founders(start_cluster, 3, 3)
+    cluster.wait_until_ready()
+    cluster.kill_nodes(*OLD_VOTERS, "proxy-0")
+    cluster.run_with_config("accept-loss", "--voters", ",".join(STANDBY), "--confirm-data-loss")
+    cluster.kill_nodes(*STANDBY)
+    text = cluster.config_path.read_text()
+    moved_path = cluster.config_path.with_name("moved.toml")
+    standby_host = r'(name = "replica-[345]"[^[]*?\naddress = "127.0.0.)1:'
+    moved_path.write_text(re.sub(standby_host, r"\g<1>2:", text))
+    assert moved_path.read_text() != text
+    with contextlib.ExitStack() as stack:
+        for name in STANDBY:
+            process = stack.enter_context(subprocess.Popen(
+                [*cluster.command, "replica", "--config", moved_path, "--name", name]))
+            stack.callback(process.kill)
+        start_nodes(cluster, OLD_VOTERS)
+        time.sleep(ANNOUNCEMENT_SECONDS)
+        if not all("accept-loss has replaced" in cluster.get_node_status(name)["reason"]
+                   for name in OLD_VOTERS):
+            raise KnownIssue("the old voters have not stopped")

@@ -290,7 +290,7 @@ bool ReplicaHost::accept_loss(const LossPlan& plan) {
   world_.trace("{} is asked to accept a loss in view {}", get_name(), plan.view);
   is_confirmed_by_operator_ = true;
   request_poll();
-  return get_node() && node_->get_replica().accept_loss(read_clock(), plan).is_ok();
+  return get_node() && node_->get_generations().accept_loss(read_clock(), plan).is_ok();
 }
 
 bool ReplicaHost::confirm_disk() {

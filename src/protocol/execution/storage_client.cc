@@ -174,6 +174,12 @@ bool StorageClient::prepare_discard() {
   return progress_.is_discard_prepared;
 }
 
+void StorageClient::cancel_discard() {
+  if (!std::exchange(is_preparing_discard_, false)) return;
+  progress_.is_discard_prepared = false;
+  queues_.requests.get_staged().push_back({generation_, StorageRequest::CancelDiscard{}});
+}
+
 void StorageClient::discard_state() {
   restart_at({});
   progress_.commit_position = {};

@@ -110,6 +110,8 @@ class StorageClient {
   void stage_replacement(LogIndex minimum_index, const std::vector<ReplicaIndex>& sources);
   // See Application::prepare_discard(). The caller repeats it until it returns true.
   bool prepare_discard();
+  // The replica keeps its log after all. A commit implies this.
+  void cancel_discard();
   bool is_preparing_discard() const {
     return is_preparing_discard_ && !progress_.is_discard_prepared;
   }

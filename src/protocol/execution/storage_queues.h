@@ -48,6 +48,7 @@ struct StorageRequest {
     std::vector<ReplicaIndex> sources;
   };
   struct PrepareDiscard {};
+  struct CancelDiscard {};
   struct Discard {};
   struct RequireIdLoss {
     uint32_t count = 0;
@@ -56,7 +57,7 @@ struct StorageRequest {
 
   uint64_t generation = 0;  // Each RollBack, Adopt and Discard begins a new one.
   std::variant<Checkpoint, Execute, Commit, RollBack, Transfer, ConfirmLogExecution, Adopt,
-               StageReplacement, PrepareDiscard, Discard, RequireIdLoss>
+               StageReplacement, PrepareDiscard, CancelDiscard, Discard, RequireIdLoss>
       content;
 };
 

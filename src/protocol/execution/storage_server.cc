@@ -147,6 +147,11 @@ class StorageServer::Implementation {
     application_.prepare_discard();
   }
 
+  void handle_request(const StorageRequest::CancelDiscard&) {
+    is_preparing_discard_ = false;
+    application_.stage_replacement(/*minimum_index=*/{}, /*sources=*/{});
+  }
+
   void handle_request(const StorageRequest::Discard&) {
     application_.discard_state();
     restart_at({});

@@ -17,7 +17,8 @@ Membership begin_successor(const Membership& current) {
           .versions = current.versions,
           .voters = current.voters,
           .learners = current.learners,
-          .previous_voters = current.list_voter_slots()};
+          .previous_voters = current.list_voter_slots(),
+          .removed_members = current.removed_members};
 }
 
 Result<Membership> finish_successor(const Membership& current, Membership next) {
@@ -42,6 +43,8 @@ Result<Membership> plan_learner_addition(const Membership& current, Member membe
   member.slot = std::countr_one(used_slots);
   Membership next = begin_successor(current);
   member.added_view = next.first_view;
+  std::erase_if(next.removed_members,
+                [&](const Member& removed) { return removed.address == member.address; });
   next.learners.push_back(std::move(member));
   return finish_successor(current, std::move(next));
 }
@@ -55,6 +58,17 @@ Result<Membership> plan_learner_removal(const Membership& current, std::string_v
   Membership next = begin_successor(current);
   std::erase_if(next.learners, [&](const Member& learner) { return learner.name == name; });
   return finish_successor(current, std::move(next));
+}
+
+void record_removed_member(const Member& removed, Membership& next) {
+  std::vector<Member>& members = next.removed_members;
+  if (next.versions.cluster < kRemovedMembersClusterVersion ||
+      get_epoch(removed.added_view) >= next.epoch ||
+      std::ranges::count(members, removed.address, &Member::address) > 0) {
+    return;
+  }
+  if (members.size() == kMaxMembers) members.erase(members.begin());
+  members.push_back(removed);
 }
 
 Result<Membership> plan_voter_change(const Membership& current,
@@ -116,7 +130,9 @@ Status check_successor(const Membership& current, const Membership& next) {
   return {};
 }
 
-Bytes encode_seal(const Membership& next) { return encode_values(kSealHeader, next); }
+Bytes encode_seal(const Membership& next) {
+  return encode_values(kSealHeader) + encode_membership(next);
+}
 
 std::optional<Membership> decode_seal(ByteView payload, const LogPoint& seal, View commit_view) {
   std::optional<Membership> next =

@@ -10,6 +10,8 @@ namespace cidrel {
 // `member` gets the lowest free slot.
 Result<Membership> plan_learner_addition(const Membership& current, Member member);
 Result<Membership> plan_learner_removal(const Membership& current, std::string_view name);
+// For a member that `next` removes, and that may not know of an accepted loss since its addition.
+void record_removed_member(const Member& removed, Membership& next);
 // The other members become learners.
 Result<Membership> plan_voter_change(const Membership& current,
                                      const std::vector<std::string>& names);

@@ -117,9 +117,10 @@ std::optional<MembershipDecision> find_forked_log(const LocalMember& own, Report
       continue;
     }
     return MembershipDecision{
-        Action::kStop, report,
+        Action::kStopOnFork, report,
         fmt::format("{} has a seal at index {} that this replica's committed entries of the same "
-                    "log_id contradict, so some replicas were started from old disks",
+                    "log_id contradict, so some replicas were started from old disks (if most "
+                    "voters report this, see CidrelReplicaDiverged in the runbooks)",
                     report.log.name, membership.seal.index)};
   }
   return std::nullopt;
@@ -142,6 +143,17 @@ bool may_rewind(const LocalMember& own, const Membership& served) {
   return is_abandoned && own.disk_state == DiskState::kIncomplete &&
          get_epoch(own.view) == served.epoch &&
          get_generation(own.commit_view) <= served.get_generation();
+}
+
+// Returns a voter that serves the member's log in a generation without its unproven seal.
+const MembershipReport* find_seal_refutation(const LocalMember& own, LogId own_id,
+                                             Reports reports) {
+  const auto refutation = std::ranges::find_if(reports, [&](const MembershipReport& report) {
+    return report.log.is_serving && report.log.lineage.id == own_id &&
+           report.membership.find_voter_index(report.log.name) &&
+           !report.membership.is_same_generation(own.membership);
+  });
+  return own.has_unproven_seal && refutation != reports.end() ? &*refutation : nullptr;
 }
 
 // Whether an accepted loss lies between `ancestor` and `lineage`, which is in `view`.
@@ -215,7 +227,7 @@ bool LocalMember::is_blank() const {
 
 bool ReplicaMembershipSelector::accepts_announcement(const LocalMember& own,
                                                      const MembershipReport& report) {
-  if (!report.membership.supersedes(own.membership)) return false;
+  if (report.is_for_removed_member || !report.membership.supersedes(own.membership)) return false;
   if (own.lineage.id == LogId{} || own.disk_state == DiskState::kNewlyFormatted) {
     const bool is_same_lineage =
         own.membership.get_generation() == 0 ||
@@ -236,9 +248,10 @@ bool ReplicaMembershipSelector::accepts_announcement(const LocalMember& own,
 void ReplicaMembershipSelector::record_announcement(MonotonicTime now, const LocalMember& own,
                                                     const Membership& announced) {
   const auto known_count = std::ranges::count_if(announced.voters, [&](const Member& voter) {
-    return own.membership.find_member(voter.name) != nullptr;
+    const Member* known = own.membership.find_member(voter.name);
+    return known != nullptr && known->get_id() == voter.get_id();
   });
-  // A clone has the members' names.
+  // A clone has the members' names and IDs.
   if (!unknown_successor_ && !own.is_blank() && announced.epoch > get_epoch(own.view) &&
       descends_from_log(announced, own.lineage.get_stable_id()) &&
       2 * known_count < std::ssize(announced.voters)) {
@@ -295,7 +308,14 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
   const LogId own_id = find_own_log_id(own.lineage, reports);
   if (is_log_served(reports, own_id)) serving_time_ = now;
   const MonotonicTime predecessor_time = std::exchange(predecessor_time_, kNever);
+  const MonotonicTime refutation_time = std::exchange(refutation_time_, kNever);
   if (auto decision = find_continuation(own, own_id, reports)) return decision;
+  // A majority that has yet to commit its stored seal also serves, briefly.
+  if (const MembershipReport* refutation = find_seal_refutation(own, own_id, reports)) {
+    refutation_time_ = std::min(refutation_time, now);
+    if (now >= refutation_time_ + kTakeoverConfirmationTime)
+      return MembershipDecision{Action::kRewind, *refutation};
+  }
   if (auto decision = find_replaced_successor(own, own_id, reports)) return decision;
   if (auto decision = find_forked_log(own, reports)) return decision;
   if (auto decision = find_unknown_successor(now, own, reports)) return decision;

@@ -21,7 +21,8 @@ struct LocalMember {
   View last_normal_view;
   View commit_view;
   DiskState disk_state = DiskState::kIncomplete;
-  bool is_empty = false;  // It has neither an entry nor a transferred checkpoint.
+  bool is_empty = false;           // It has neither an entry nor a transferred checkpoint.
+  bool has_unproven_seal = false;  // See ReportedLog.
 
   // Whether its LogId, if any, binds it to nothing.
   bool is_blank() const;
@@ -35,11 +36,12 @@ struct MembershipDecision {
     kRewind,         // It has taken no part in its generation, which the serving log lacks.
     kDiscard,        // It alone has accepted a loss, and the log before that serves.
     kStop,           // Another log serves in place of its own.
+    kStopOnFork,     // Its LogId has a second history.
   };
 
   Action action = Action::kAdopt;
   MembershipReport report;
-  std::string reason;  // For kStop.
+  std::string reason;  // For kStop and kStopOnFork.
 };
 
 // Decides what a member does about other nodes' Memberships (journal/membership-lineage.md).
@@ -79,6 +81,8 @@ class ReplicaMembershipSelector {
   bool has_discovered_ = false;
   MonotonicTime takeover_time_ = kNever;     // Since when find_sibling_takeover() has found one.
   MonotonicTime predecessor_time_ = kNever;  // Since when a log that its own replaces has served.
+  // Since when its log has served in a generation that lacks the member's unproven seal.
+  MonotonicTime refutation_time_ = kNever;
   std::optional<UnknownSuccessor> unknown_successor_;
 };
 

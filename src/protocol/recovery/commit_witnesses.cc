@@ -46,6 +46,26 @@ bool CommitWitnesses::has_peer_begun_recovery() {
   return has_begun;
 }
 
+Position CommitWitnesses::find_missing_archived_position() const {
+  const Position position = archive_.unmatched_position;
+  if (archive_.log_id != context_.get_log_id() || position == Position()) return {};
+  if (archive_.has_other_entry) return position;
+  const ReplicaLog& log = context_.log;
+  const StorageClient& execution = context_.execution;
+  const LogIndex final_index = execution.get_final_index();
+  if (final_index != log.get_commit_point() || context_.gap_suffix.get_anchor() ||
+      execution.get_position_at(final_index) != execution.get_commit_position()) {
+    return {};
+  }
+  Position max_position = execution.get_commit_position();
+  for (LogIndex index = final_index + 1; index <= log.get_last_index() && max_position < position;
+       ++index) {
+    max_position =
+        max_position + execution.count_max_writes(*log.get_keyed_batch(index).batch->payload);
+  }
+  return max_position < position ? position : Position();
+}
+
 void CommitWitnesses::record_learner_commit(MemberSlot learner, const LearnerCommit& commit) {
   LearnerEvidence& evidence = learners_.at(learner);
   if (evidence.log_id != context_.get_log_id() || evidence.commit.point != commit.point)

@@ -35,6 +35,8 @@ class CommitWitnesses {
   bool is_archive_awaited() const { return archive_.is_awaited; }
   // For a voter. Returns each kCompare once.
   ArchiveRequest poll_archive_request();
+  // See ReplicaStatus::missing_archived_position. It needs no leader.
+  Position find_missing_archived_position() const;
   void record_learner_commit(MemberSlot learner, const LearnerCommit& commit);
   // The following calls are for the leader. Call reset_role() when its role ends.
   // Call it at the start of the role, and after record_learner_commit().

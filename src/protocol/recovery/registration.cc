@@ -69,14 +69,12 @@ void Registration::register_incarnation(bool is_confirmed_by_operator) {
   MetadataStore& metadata = context_.metadata;
   const std::optional<View> view = round_.find_recorded_view();
   // A rollback must not let the replica take an incarnation again under which it has voted.
-  // A restarting peer may have a ShutdownRecord, and then records the new one only after its
-  // restart.
-  const ReplicaMask restarting_peers = context_.peers.select([&](const Peer& peer) {
-    return peer.is_alive(context_.now.monotonic) &&
-           peer.heartbeat.state == ReplicaState::kRestarting;
+  // A peer that awaits the peers of its ShutdownRecord records the new one only after that wait.
+  const ReplicaMask waiting_peers = context_.peers.select([&](const Peer& peer) {
+    return peer.shutdown_wait_time > context_.now.monotonic - kPeerTimeout;
   });
   uint32_t peer_count = round_.count_replies();
-  for_each_replica(round_.has_new_incarnation() ? restarting_peers : 0,
+  for_each_replica(round_.has_new_incarnation() ? waiting_peers : 0,
                    [&](ReplicaIndex replica) { peer_count += round_.get_reply(replica) ? 0 : 1; });
   if (is_confirmed_by_operator && peer_count >= context_.quorums.get_fault_limit()) {
     // The volume may have moved, and its original must not pass for it. Every later registration

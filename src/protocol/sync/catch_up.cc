@@ -110,6 +110,7 @@ void CatchUp::track_transfer_progress() {
   const MonotonicTime now = context_.now.monotonic;
   const uint64_t byte_count = context_.execution.get_transferred_bytes();
   const bool has_advanced = std::exchange(transferred_bytes_, byte_count) != byte_count;
+  if (has_advanced || !stream_) transfer_progress_time_ = now;
   if (!needs_checkpoint_ || (has_advanced && now < one_way_exclusion_end_time_)) {
     one_way_exclusion_end_time_ = now + kTransferStallTimeout;
   }
@@ -149,6 +150,10 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
                         (is_learner || context_.state == ReplicaState::kRecovering || !is_in_epoch);
   // Commits from before an accepted loss are verified, or saved and discarded, but never replaced.
   needs_checkpoint_ = is_empty || (is_stuck && (is_in_epoch || commit_point.value == 0));
+  has_transfer_stalled_ |=
+      is_empty && log_id_ == context_.get_log_id() &&
+      !context_.execution.get_summary().transferred_checkpoint &&
+      context_.now.monotonic >= transfer_progress_time_ + kTransferStallTimeout;
   if (needs_checkpoint_) {
     // A checkpoint from before an accepted loss is kept only if the leader's keys can verify it.
     const bool allows_history_gap =
@@ -158,7 +163,12 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
         stream_->get_unresponsive_sources(), allows_history_gap,
         context_.now.monotonic < one_way_exclusion_end_time_);
   }
-  if (is_empty) return std::nullopt;
+  // Before the first checkpoint, the log is short.
+  const auto has_checkpoint = [&](const Peer& peer) {
+    return peer.is_alive(context_.now.monotonic) && peer.heartbeat.checkpoint_index != LogIndex{};
+  };
+  if (is_empty && (!has_transfer_stalled_ || context_.peers.select(has_checkpoint) != 0))
+    return std::nullopt;
   stream_->poll(end_index);
   if (are_own_records_awaited() && context_.wal.get_durable_sequence() < *page_barrier_)
     return std::nullopt;
@@ -219,7 +229,7 @@ void CatchUp::cancel() {
   subscription_time_ = kNever;
   context_.is_streaming = false;
   context_.catch_up_index = {};
-  has_contradiction_ = needs_checkpoint_ = false;
+  has_contradiction_ = needs_checkpoint_ = has_transfer_stalled_ = false;
 }
 
 }  // namespace cidrel

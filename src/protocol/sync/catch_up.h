@@ -54,6 +54,8 @@ class CatchUp {
   MonotonicTime progress_time_;  // Of the start or the last page.
   // Progress extends it until it has expired.
   MonotonicTime one_way_exclusion_end_time_;
+  // Of the start, or of the last bytes of a checkpoint.
+  MonotonicTime transfer_progress_time_;
   MonotonicTime next_request_time_ = MonotonicTime::min();
   MonotonicTime subscription_time_ = kNever;  // Since then the replica buffers new batches.
   // The last record of the newest page. It is empty until the poll after that page.
@@ -62,6 +64,7 @@ class CatchUp {
   uint64_t transferred_bytes_ = 0;  // At the last poll.
   bool has_contradiction_ = false;
   bool needs_checkpoint_ = false;
+  bool has_transfer_stalled_ = false;  // While the log was empty.
 };
 
 }  // namespace cidrel

@@ -41,6 +41,8 @@ Status Membership::validate() const {
     return make_error("expected 1, 3, 5 or 7 voters, got {}", voters.size());
   if (voters.size() + learners.size() > kMaxMembers)
     return make_error("a cluster has at most {} members", kMaxMembers);
+  if (removed_members.size() > kMaxMembers)
+    return make_error("{} removed members exceed {}", removed_members.size(), kMaxMembers);
   constexpr uint64_t kMaxEpoch = uint64_t{1} << (61 - kEpochShift);
   if (first_leader >= voters.size() || epoch < get_epoch(first_view) || epoch > kMaxEpoch ||
       first_view != make_first_view(get_epoch(first_view), get_generation())) {
@@ -63,9 +65,18 @@ std::vector<std::string> list_member_names(const std::vector<Member>& members) {
   return names;
 }
 
+Bytes encode_membership(const Membership& membership) {
+  return membership.removed_members.empty() ? encode_values(membership)
+                                            : encode_values(membership, membership.removed_members);
+}
+
 std::optional<Membership> decode_membership(ByteView bytes) {
-  std::optional<Membership> membership = decode_value<Membership>(bytes);
-  if (membership && !membership->validate()) membership.reset();
+  Membership membership;
+  ByteReader reader(bytes);
+  if (reader.read(membership) && !reader.get_remainder().empty())
+    reader.read(membership.removed_members);
+  if (!reader.is_ok() || !reader.get_remainder().empty() || !membership.validate())
+    return std::nullopt;
   return membership;
 }
 

@@ -25,6 +25,7 @@ struct Versions {
 
 // Of a cluster that release 0.4.0 has founded or restored.
 inline constexpr uint32_t kFirstFoundingClusterVersion = 2;
+inline constexpr uint32_t kRemovedMembersClusterVersion = 3;
 
 // Random values that a replica keeps until it may have forgotten a vote. If they still equal those
 // in a seal, the replica has not acted in the seal's successor. 0 matches nothing.
@@ -63,6 +64,9 @@ struct Membership {
   std::vector<LogId> log_ids;  // Of the sealed log, and then those that it has replaced.
   CIDREL_FIELDS(first_view, epoch, versions, voters, learners, previous_voters, first_leader, seal,
                 log_ids)
+  // Those that may still serve a log which an accepted loss has replaced. The members keep
+  // reporting to their addresses. It is empty before kRemovedMembersClusterVersion.
+  std::vector<Member> removed_members;
 
   uint32_t get_generation() const { return cidrel::get_generation(first_view); }
   uint32_t get_voter_count() const { return static_cast<uint32_t>(voters.size()); }
@@ -81,6 +85,8 @@ struct Membership {
 };
 
 std::vector<std::string> list_member_names(const std::vector<Member>& members);
+// Unlike encode_values(), it includes `removed_members`, if there are any.
+Bytes encode_membership(const Membership& membership);
 // Returns nothing unless `bytes` encode a valid Membership.
 std::optional<Membership> decode_membership(ByteView bytes);
 // Fails unless a node with `supported` versions can take part under `required` ones.

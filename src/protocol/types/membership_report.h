@@ -29,6 +29,8 @@ struct MembershipReport {
   // that this node lacks.
   bool is_unsolicited = false;
   bool is_from_proxy = false;  // No member may then adopt the Membership.
+  // The same holds for this, since a member of another cluster may have that address by now.
+  bool is_for_removed_member = false;
 };
 
 // `encoded_log` may be empty or malformed. A later release may append fields to it.

@@ -44,6 +44,8 @@ struct ReplicaStatus {
   LogIndex gap_anchor_index;
   LogIndex gap_last_index;
   Position commit_position;
+  // An archived position of this log whose write the disk is proven to lack, or 0.
+  Position missing_archived_position;
   uint64_t lag_commands = 0;  // Committed writes that the replica has yet to execute.
   uint64_t view_change_count = 0;
   LogLineage lineage;

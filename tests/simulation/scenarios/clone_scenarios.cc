@@ -1,7 +1,5 @@
 // A block-level clone has the cluster's LogId, and may reach a member whose address it has kept.
 
-#include <gtest/gtest-spi.h>
-
 #include "config/cluster_settings.h"
 #include "protocol/membership/membership_change.h"
 #include "simulation/scenarios/membership_scenario.h"
@@ -22,28 +20,37 @@ class CloneScenario : public MembershipScenario, private MessageSender {
     return cloned;
   }
 
-  // Replica 3 hears the clone while the voters are down. They return one after the other.
-  void announce_during_outage() {
+  // `isolated` hears the clone while the other members are down. They return one after the other.
+  void announce_during_outage(HostIndex isolated = 3, bool restarts = false) {
     start_with_learners(1);
     const Membership current = cluster_->get_membership();
     const Membership cloned = make_cloned_membership();
-    for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+    std::vector<HostIndex> others{0, 1, 2, 3};
+    std::erase(others, isolated);
+    for (const HostIndex host : others) get_replica(host).crash();
     world_.run_for(3s);
-    announce_from_clone(cloned);
+    announce_from_clone(cloned, isolated);
     world_.run_for(100ms);
+    ASSERT_EQ(get_generation_of(isolated), cloned.get_generation());
+    if (restarts) {
+      get_replica(isolated).lose_power();
+      get_replica(isolated).start();
+      world_.run_for(1s);
+    }
     cluster_->set_membership(current);
-    for (const HostIndex host : {0, 1, 2}) {
+    for (const HostIndex host : others) {
       get_replica(host).start();
       world_.run_for(1s);
     }
   }
 
-  void replace_learner_disk() {
-    get_replica(3).wipe_disk();
-    get_replica(3).start();
+  void expect_return_to_original() {
+    commit_credits(0, "account", 1);
+    wait_for_convergence();
+    for (const HostIndex host : {0, 1, 2, 3}) EXPECT_EQ(get_generation_of(host), 1);
   }
 
-  void announce_from_clone(const Membership& membership) {
+  void announce_from_clone(const Membership& membership, HostIndex receiver = 3) {
     const ReplicaStatus status = get_replica(0).get_status();
     AgreementGate gate({"r0", "zone", true, membership,
                         list_cluster_settings(
@@ -55,7 +62,7 @@ class CloneScenario : public MembershipScenario, private MessageSender {
                                              .is_serving = true};
                         }},
                        *this);
-    gate.probe_member(3, world_.get_time());
+    gate.probe_member(receiver, world_.get_time());
   }
 
  private:
@@ -85,13 +92,21 @@ TEST_P(CloneScenario, IsolatedLearnerPassesTheSealOfACloneToNobody) {
   announce_during_outage();
   for (const HostIndex host : {0, 1, 2}) EXPECT_EQ(get_generation_of(host), 1);
   commit_credits(0, "account", 1);
-  replace_learner_disk();
 }
 
-TEST_P(CloneScenario, KnownIssueIsolatedLearnerAdoptsTheSealOfAClone) {
+TEST_P(CloneScenario, IsolatedLearnerReturnsFromTheSealOfAClone) {
   announce_during_outage();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_generation_of(3), 1), "get_generation_of");
-  replace_learner_disk();
+  expect_return_to_original();
+}
+
+TEST_P(CloneScenario, RestartedLearnerReturnsFromTheSealOfAClone) {
+  announce_during_outage(3, /*restarts=*/true);
+  expect_return_to_original();
+}
+
+TEST_P(CloneScenario, RestartedVoterReturnsFromTheSealOfAClone) {
+  announce_during_outage(2, /*restarts=*/true);
+  expect_return_to_original();
 }
 
 TEST_P(CloneScenario, ServingVoterIgnoresACloneWhileAMemberIsDown) {

@@ -634,6 +634,72 @@ TEST_P(LineageScenario, ReplicaThatAloneAcceptedATakeoverReturnsToTheServingLog)
   EXPECT_EQ(get_replica(3).get_status().lineage.id, get_replica(0).get_status().lineage.id);
 }
 
+// Replicas 3 and 4 accept a takeover, and do not meet. The previous voters then resume.
+class FailedTakeoverScenario : public LineageScenario {
+ protected:
+  void resume_after_failed_takeover() {
+    verifies_history_ = false;
+    start_with_learners(3);
+    const Membership current = cluster_->get_membership();
+    const Membership forced =
+        *plan_forced_voters(current, {"r3", "r4", "r5"}, current.get_generation() + 1, 1);
+    const LogId log_id = get_replica(0).get_status().lineage.id;
+    const LossPlan plan{
+        .view = Quorums(3).get_next_view_of(0, make_first_view(1, forced.get_generation())),
+        .lineage = {.id = make_log_id(1), .replaced_ids = {log_id}}};
+    cluster_->mark_log_unrelated(plan.lineage.id);
+    for (const HostIndex host : {3, 4, 5}) get_network().isolate_hosts(get_replica_mask(host));
+    for (const HostIndex host : {3, 4})
+      ASSERT_TRUE(get_replica(host).force_membership(forced, plan));
+    cluster_->set_membership(current);
+    world_.run_for(5s);
+    commit_credits(0, "account", 2);
+  }
+
+  void expect_undone_takeover() {
+    world_.run_for(12s);
+    expect_undisturbed_voters(5);
+    for (const HostIndex host : {3, 4, 5}) {
+      wait_until("the standby to have the last credit",
+                 [&] { return get_replica(host).get_status().commit_position == Position{6}; });
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, FailedTakeoverScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(FailedTakeoverScenario, RestartOfTheAcceptorsDeposesNobody) {
+  resume_after_failed_takeover();
+  for (const HostIndex host : {3, 4, 5}) get_replica(host).crash();
+  get_network().remove_all_rules();
+  cluster_->start_all();
+  expect_undone_takeover();
+}
+
+TEST_P(FailedTakeoverScenario, ReconnectionOfTheAcceptorsDeposesNobody) {
+  resume_after_failed_takeover();
+  get_network().remove_all_rules();
+  expect_undone_takeover();
+}
+
+TEST_P(FailedTakeoverScenario, AcceptorsWaitForPreviousVotersThatStartWithThem) {
+  resume_after_failed_takeover();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.lose_power();
+  get_network().remove_all_rules();
+  cluster_->start_all();
+  world_.run_for(2s);
+  expect_undone_takeover();
+}
+
+TEST_P(FailedTakeoverScenario, AcceptorsFinishItWhileThePreviousVotersAreDown) {
+  resume_after_failed_takeover();
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
+  cluster_->abandon_served_logs();
+  get_network().remove_all_rules();
+  wait_for_new_log();
+}
+
 TEST_P(LineageScenario, ReplicaThatRefusesATakeoverChangesNothing) {
   start_with_learners(2);
   const Membership current = cluster_->get_membership();

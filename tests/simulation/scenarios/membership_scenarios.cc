@@ -76,6 +76,30 @@ TEST_P(MembershipScenario, NextLeaderFinishesASealAndDropsWhatFollowsIt) {
   workload_->require_progress(50);
 }
 
+TEST_P(MembershipScenario, EmptyPendingVoterEntersFromARestartingVoterWithoutACheckpoint) {
+  options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
+  options_.replica_count = 3;
+  options_.spare_replica_count = 1;
+  start_cluster();
+  operator_.emplace(*cluster_);
+  commit_credits(0, "account", 3);
+  const RuleId rule = get_network().add_rule(
+      {.destinations = get_replica_mask(3), .types = kMessageTypes<LearnerReply>});
+  commit_change(*operator_->plan_addition(get_replica(3)));
+  wait_for_state(3, ReplicaState::kLearning);
+  commit_change(*operator_->plan_voters({0, 1, 3}));
+  commit_credits(0, "account", 3);
+  ASSERT_EQ(get_replica(3).get_status().last_index, LogIndex{});
+  get_replica(2).crash();
+  get_replica(1).wipe_disk();
+  get_replica(0).crash();
+  for (const HostIndex host : {0, 1}) get_replica(host).start();
+  world_.run_for(1s);
+  get_network().remove_rule(rule);
+  wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 6);
+}
+
 // Replica 2 commits with replica 3 in the next generation, and then returns to the previous one.
 class ForgetfulVoterScenario : public MembershipScenario {
  protected:

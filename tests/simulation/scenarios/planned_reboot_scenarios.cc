@@ -233,5 +233,34 @@ TEST_P(PlannedRebootScenario, ReplicaWithARecordRecordsNoNewIncarnation) {
   wait_for_disk_state(4, DiskState::kConfirmed);
 }
 
+TEST_P(PlannedRebootScenario, ConfirmationWaitsUntilARestartingPeerHasRecordedItsIncarnation) {
+  options_.replica_count = 3;
+  start_cluster_with_credits();
+  crash_replicas({2});
+  reboot_replicas({0, 1});
+  world_.run_for(1s);
+  const RuleId rule =
+      get_network().add_rule({.sources = get_replica_mask(0),
+                              .types = kMessageTypes<RecoveryRequest>,
+                              .predicate = [](const Message& message) {
+                                return std::get<RecoveryRequest>(message).has_new_incarnation;
+                              }});
+  ASSERT_TRUE(get_replica(0).confirm_disk());
+  world_.run_for(1s);
+  EXPECT_EQ(get_disk_state(0), DiskState::kUnregistered);
+  get_network().remove_rule(rule);
+  wait_for_disk_state(0, DiskState::kConfirmed);
+}
+
+TEST_P(PlannedRebootScenario, ReplicaWithAFullDiskAndNoReserveStartsAfterItsReboot) {
+  stop_third_replica();
+  get_replica(2).delete_file("/data/membership.reserve");
+  get_replica(2).limit_free_space(0);
+  reboot_replicas({2});
+  wait_until("replica 2 to follow", [&] { return get_replica(2).is_normal(); });
+  EXPECT_THAT(get_replica(2).get_disk().list_files(),
+              testing::Contains("/data/membership.rebooted"));
+}
+
 }  // namespace
 }  // namespace cidrel::simulation

@@ -76,5 +76,37 @@ TEST_P(SecondLossScenario, LaggingReplicaKeepsItsStateUntilItHasTheSourcesCheckp
   wait_for_convergence();
 }
 
+TEST_P(SecondLossScenario, SourceStopsFetchingTheCheckpointOfTheLogBefore) {
+  verifies_history_ = false;
+  options_.replica_count = 5;
+  options_.replica.wal.catch_up_bytes = 0;
+  options_.replica.history.retention_bytes = 1;
+  options_.replica.storage.transfer.bytes_per_second = 4000;
+  start_cluster();
+  commit_credits(0, "alice", 200);
+  wait_for_convergence();
+  world_.run_for(300ms);
+  get_replica(1).stop_cleanly();
+  const size_t first_lost_attempt = cluster_->get_history().size();
+  commit_credits(0, "alice", 600);
+  world_.run_for(300ms);
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).wipe_disk();
+  cluster_->start_all();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(500ms);
+  ASSERT_THAT(get_replica(1).get_status().reason, testing::HasSubstr("is being fetched"));
+
+  cluster_->exclude_attempts(first_lost_attempt, cluster_->get_history().size());
+  get_replica(0).wipe_disk();
+  cluster_->start_all();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; }, 60s);
+  EXPECT_THAT(get_replica(1).get_status().reason,
+              testing::Not(testing::HasSubstr("is being fetched")));
+  wait_for_convergence();
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
