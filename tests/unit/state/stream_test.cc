@@ -314,7 +314,7 @@ TEST_F(StreamTest, KnownIssueFirstExecutionOfADelayedReadGetsTimeout) {
 }
 
 // The proxy submits the skipped commands again with the same known position.
-TEST_F(StreamTest, KnownIssueLateCopyOfAPipelineIsAnsweredOneCommandAtATime) {
+TEST_F(StreamTest, LateCopyOfAPipelineIsAnsweredAtOnce) {
   const SharedBytes batch =
       build_pipeline({}, {"LOG.APPEND a x", "LOG.APPEND b x", "LOG.APPEND c x"});
   const Lines first_replies = execute_payload(batch);
@@ -324,7 +324,15 @@ TEST_F(StreamTest, KnownIssueLateCopyOfAPipelineIsAnsweredOneCommandAtATime) {
   scheduler.run_until_idle();
   const Lines replies = execute_payload(batch);
   ASSERT_EQ(replies.front(), first_replies.front());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies, first_replies), "skipped");
+  EXPECT_EQ(replies, first_replies);
+}
+
+TEST_F(StreamTest, SkippedCommandIsAnsweredFromANewerRecordOnlyIfThatIsOfTheSameWrite) {
+  const SharedBytes batch =
+      build_pipeline({.first_sequence = 1, .is_dependent = true},
+                     {"REQUEST.GET a", "LOG.APPEND a y", "LOG.APPEND a x", "LOG.APPEND b x"});
+  execute_line("LOG.APPEND a x");
+  EXPECT_THAT(execute_payload(batch), ElementsAre("skipped", "skipped", "1 ok", "skipped"));
 }
 
 TEST_F(StreamTest, SegmentThatExceedsItsBatchIsMalformed) {
