@@ -16,7 +16,7 @@ bool has_later_epoch[LOGS], is_established[LOGS];
 /* The Membership that each group holds: the log of its seal, and its generation. */
 byte sealed_log[LOGS], generation[LOGS];
 
-bool has_met_successor, is_stop_stored, is_removed;
+bool has_met_successor, has_met_later_original, is_stop_stored, is_removed;
 byte proxy_log;
 bool has_proxy_left_original;
 
@@ -67,6 +67,12 @@ bool has_proxy_left_original;
 #define OBEYS_RENEWAL(own) (state[own] != SERVING)
 #endif
 
+#ifdef BUG_RENEWAL_IGNORES_ORIGINAL
+#define OBEYS_ORIGINAL(own) (state[own] != SERVING)
+#else
+#define OBEYS_ORIGINAL(own) true
+#endif
+
 #ifdef BUG_PROXY_RETURNS
 #define PROXY_MAY_USE(log) true
 #else
@@ -75,7 +81,8 @@ bool has_proxy_left_original;
 
 inline stop_log(own, sender) {
   assert(sender != CLONE);
-  assert(state[own] != SERVING || (own == ORIGINAL && sender == SUCCESSOR && is_established[sender]));
+  assert(state[own] != SERVING || (own == ORIGINAL && sender == SUCCESSOR && is_established[sender]) ||
+         (own == RENEWAL && state[sender] == SERVING));
   state[own] = STOPPED
 }
 
@@ -100,6 +107,13 @@ inline receive_report(own, sender) {
     assert(sealed_log[own] == own || generation[own] <= branch_generation[own])
   :: MAY_CHANGE_LOG(sender) && REPLACES(sender, own) && !has_later_epoch[sender] &&
      state[sender] == SERVING && OBEYS_RENEWAL(own) -> stop_log(own, sender)
+  :: own == RENEWAL && sender == ORIGINAL && state[sender] == SERVING &&
+     generation[sender] > branch_generation[own] ->
+    has_met_later_original = true;
+    if
+    :: OBEYS_ORIGINAL(own) -> stop_log(own, sender)
+    :: else
+    fi
   :: else
   fi
 }
@@ -126,7 +140,10 @@ end:
   :: d_step { state[log] == DOWN -> state[log] = SERVING; is_established[log] = has_later_epoch[log] }
   :: d_step { state[log] == SERVING -> state[log] = DOWN }
   /* A restart forgets a stop that is not stored. */
-  :: d_step { state[log] == STOPPED && !is_stop_stored -> state[log] = DOWN }
+  :: d_step { state[log] == STOPPED && !is_stop_stored ->
+    state[log] = DOWN;
+    has_met_later_original = has_met_later_original && log != RENEWAL
+  }
   :: d_step {
     state[log] == SERVING && generation[log] < LAST_GENERATION ->
     generation[log]++;
@@ -135,6 +152,7 @@ end:
   }
   /* It acknowledges a write. */
   :: d_step { state[log] == SERVING -> assert(log != ORIGINAL || !has_met_successor) }
+  :: d_step { state[log] == SERVING -> assert(log != RENEWAL || !has_met_later_original) }
   :: d_step { CAN_RECEIVE(log, ORIGINAL) -> receive_report(log, ORIGINAL) }
   :: d_step { CAN_RECEIVE(log, RENEWAL) -> receive_report(log, RENEWAL) }
   :: d_step { CAN_RECEIVE(log, SUCCESSOR) -> receive_report(log, SUCCESSOR) }

@@ -280,13 +280,17 @@ void GenerationManager::offer_own_knowledge() {
   }
 }
 
-// An empty directory may have taken its ID from an outdated list.
+// An empty directory may have taken its ID from an outdated list. One that has lost its file takes
+// that of the member that its generation had under this name.
 bool GenerationManager::is_member_of(const Membership& next) const {
   const Member* member = next.find_member(parameters_.member.name);
   const Member& own_member = *membership_.find_member(parameters_.member.name);
-  return member != nullptr && member->slot == own_member.slot &&
-         (member->get_id() == own_member.get_id() || is_provisional_ ||
-          replica_->get_log().get_last_index() == LogIndex{});
+  if (member == nullptr || member->slot != own_member.slot) return false;
+  const uint32_t entered_generation = get_generation(replica_->describe_member(membership_).view);
+  const bool has_lost_id = !is_stored_ && entered_generation > membership_.get_generation() &&
+                           entered_generation >= get_generation(member->added_view);
+  return member->get_id() == own_member.get_id() || is_provisional_ || has_lost_id ||
+         replica_->get_log().get_last_index() == LogIndex{};
 }
 
 Error GenerationManager::leave_cluster(const Membership& next) {

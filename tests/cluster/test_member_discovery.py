@@ -140,6 +140,20 @@ def test_peers_replace_a_damaged_membership_after_a_removal(start_cluster):
     assert cluster.list_node_names("replicas") == list_names(1, 2, 3, 4)
 
 
+def test_peers_replace_a_damaged_membership_on_the_second_disk_of_a_later_voter(start_cluster):
+    cluster = start_with_learners(start_cluster, 2)
+    set_voters(cluster, 0, 1, 2, 3, 4)
+    cluster.stop_node("replica-3")
+    shutil.rmtree(cluster.get_data_directory("replica-3"))
+    cluster.start_node("replica-3")
+    cluster.wait_until_ready()
+    cluster.stop_node("replica-3")
+    flip_bit(get_membership_path(cluster, "replica-3"), 20)
+    cluster.start_node("replica-3")
+    cluster.wait_until_ready()
+    assert cluster.get_node_status("replica-3")["generation"] == 3
+
+
 def test_empty_replica_that_took_itself_for_a_founder_joins(start_cluster):
     cluster = start_with_learners(start_cluster, 1)
     set_voters(cluster, 1, 2, 3)

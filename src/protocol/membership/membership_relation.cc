@@ -8,6 +8,10 @@ namespace {
 bool is_log_replaced(std::span<const MembershipReport> reports, LogId id) {
   return std::ranges::any_of(reports, [&](const MembershipReport& report) {
     const LogLineage& lineage = report.log.lineage;
+    const bool must_stop = std::ranges::any_of(reports, [&](const MembershipReport& other) {
+      return is_ahead_of_renewal(other.log, lineage, report.log.view);
+    });
+    if (must_stop) return lineage.id == id && !lineage.is_renewal_pending();
     if (!lineage.replaces_log(id) || lineage.is_renewal_pending()) return false;
     // A renewal gives nothing up, so its predecessor may be the one that serves.
     if (lineage.is_renewed && lineage.find_renewal_point(id) != nullptr)
@@ -50,6 +54,13 @@ bool is_log_in_use(std::span<const MembershipReport> reports, LogId id) {
   return std::ranges::any_of(reports, [&](const MembershipReport& report) {
     return (report.log.is_serving || report.log.has_served_recently) && report.log.lineage.id == id;
   });
+}
+
+bool is_ahead_of_renewal(const ReportedLog& log, const LogLineage& renewal, View view) {
+  const RenewalPoint* point = renewal.find_renewal_point(log.lineage.id);
+  return log.is_serving && log.has_served_recently && point != nullptr &&
+         get_epoch(point->view) == get_epoch(view) && get_epoch(log.view) == get_epoch(view) &&
+         get_generation(log.view) > get_generation(point->view);
 }
 
 const MembershipReport* choose_current_report(std::span<const MembershipReport> reports) {

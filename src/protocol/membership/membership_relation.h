@@ -23,6 +23,9 @@ LogId get_reported_log_id(const MembershipReport& report);
 bool is_log_served(std::span<const MembershipReport> reports, LogId id);
 // The same, but it also holds during a short outage.
 bool is_log_in_use(std::span<const MembershipReport> reports, LogId id);
+// Whether `log` serves a generation that `renewal`, which is in `view`, has resumed from copies
+// without. Its voters have served since a discovery, so they will not yield to the renewal.
+bool is_ahead_of_renewal(const ReportedLog& log, const LogLineage& renewal, View view);
 
 // Chooses for a node that has no log of its own. A log that another has replaced does not count,
 // and a serving one precedes the rest. Returns null if `reports` is empty.

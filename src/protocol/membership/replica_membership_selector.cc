@@ -340,7 +340,7 @@ bool ReplicaMembershipSelector::record_service(MonotonicTime now, bool is_servin
 }
 
 // A log that the operator had already given up may have been renewed from copies, or have been the
-// source of a second accepted loss.
+// source of a second accepted loss. Former voters may also have renewed a log that still serves.
 std::optional<MembershipDecision> ReplicaMembershipSelector::find_sibling_takeover(
     MonotonicTime now, const LocalMember& own, bool is_in_use, Reports reports) {
   const auto replaces_renewed_log = [&](const MembershipReport& report) {
@@ -352,12 +352,16 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::find_sibling_takeov
                     report.log.lineage.replaces_log(id);
            });
   };
+  const auto is_original = [&](const MembershipReport& report) {
+    return is_in_use && is_ahead_of_renewal(report.log, own.lineage, own.view);
+  };
   const auto takeover = std::ranges::find_if(reports, [&](const MembershipReport& report) {
-    return report.log.is_serving && (replaces_renewed_log(report) || is_sibling_loss(own, report));
+    return report.log.is_serving &&
+           (replaces_renewed_log(report) || is_original(report) || is_sibling_loss(own, report));
   });
   takeover_time_ = takeover == reports.end() ? kNever : std::min(takeover_time_, now);
   if (takeover == reports.end()) return std::nullopt;
-  const bool is_renewal = replaces_renewed_log(*takeover);
+  const bool is_renewal = replaces_renewed_log(*takeover) || is_original(*takeover);
   // Of two logs in use, the lower one stops first. It may have no address of the higher one, which
   // therefore stops later.
   const bool is_higher =
@@ -365,6 +369,15 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::find_sibling_takeov
                          std::pair(get_epoch(takeover->log.view), takeover->log.lineage.id);
   if (is_in_use && now - (is_higher ? kOutageTimeout : kTakeoverConfirmationTime) < takeover_time_)
     return std::nullopt;
+  if (is_original(*takeover)) {
+    return MembershipDecision{
+        Action::kStop, *takeover,
+        fmt::format("log_id {:?} resumed from older copies of log_id {:?}, which a majority still "
+                    "serves in generation {}, so this replica may have the only copy of "
+                    "acknowledged writes",
+                    format_log_id(own.lineage.id), format_log_id(takeover->log.lineage.id),
+                    get_generation(takeover->log.view))};
+  }
   return MembershipDecision{
       Action::kStop, *takeover,
       fmt::format("log_id {:?} {} a log that accept-loss has replaced by the serving log_id {:?}, "

@@ -132,12 +132,21 @@ TEST_P(LineageScenario, RenewalDoesNotStopAServingMajority) {
   get_network().isolate_hosts(get_replica_mask(3, 4, 5) | get_proxy_mask(1));
   resume_from_snapshots();
   commit_credits(0, "account", 10);
+  cluster_->mark_log_unrelated(get_replica(0).get_status().lineage.id);
   get_network().remove_all_rules();
-  expect_undisturbed_voters(13);
-  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "account"}).balance, 3);
-  // A proxy does not return to the replaced log during an outage of the renewed one.
+  world_.run_for(3s);
+  EXPECT_EQ(call_command(1, {"LEDGER.CREDIT", "last", "account", "1"}).balance, 4);
+  // The renewal stops instead, and keeps its writes.
+  for (const HostIndex host : {0, 1, 2}) {
+    expect_stopped_replica(host, "a majority still serves");
+    EXPECT_EQ(get_replica(host).get_status().commit_position, Position{13});
+  }
+  // A proxy returns to the replaced log only after a restart.
   for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();
   EXPECT_THAT(call_command(0, {"LEDGER.BALANCE", "account"}).status, HasSubstr("-TIMEOUT"));
+  cluster_->get_proxy(0).crash();
+  cluster_->get_proxy(0).start();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 4);
 }
 
 TEST_P(LineageScenario, ShortOutageDoesNotYieldToAMistakenRestore) {

@@ -205,6 +205,19 @@ TEST_F(ReplicaMembershipSelectorTest, NodeWithoutALogPrefersTheServingOneUnlessI
   EXPECT_EQ(choose_current_report(reports), &reports.back());
 }
 
+TEST_F(ReplicaMembershipSelectorTest, NodeWithoutALogPrefersAServingLogThatIsAheadOfItsRenewal) {
+  std::vector<MembershipReport> reports{make_renewed_report(15), make_own_report()};
+  reports.front().log.view = make_first_view(0, 2);
+  ReportedLog& original = reports.back().log;
+  original.view = make_first_view(0, 2);
+  // Voters that have just returned yield to the renewal at their first discovery.
+  EXPECT_EQ(choose_current_report(reports), &reports.front());
+  original.has_served_recently = true;
+  EXPECT_EQ(choose_current_report(reports), &reports.back());
+  original.view = make_first_view(0, 1);
+  EXPECT_EQ(choose_current_report(reports), &reports.front());
+}
+
 TEST(ProxyMembershipSelectorTest, EpochOfAnotherLogDoesNotHideALaterGeneration) {
   Membership membership = make_membership(1, {kOriginalId});
   ProxyMembershipSelector selector(
