@@ -12,7 +12,7 @@ of 0.4.1. A name is a file in `bugs/`, which names its test.
 | The first local position outlasts a change of `log_id` | `LogReader::drop_cached_pages` resets it; checked by reading |
 | A retry joins a dropped batch | `retry_joins_dropped_batch` |
 | `expire-holds`: one refusal or unresolved name ends it, one exit status, a low `--rate`, a hold that stays due | `expire_holds_stops_at_faults`, `expire_holds_trusts_fast_clock` |
-| The index of due holds is not counted as memory | `StateTable::get_memory_bytes` includes it; checked by reading |
+| The index of due holds is not counted as memory | `due_holds_are_not_counted_as_memory` |
 | The error of `export` names a key that it does not read | It also names `--compatible-programs` |
 | `refund` pays for a declined capture; counters are never deleted | `card_service_miscounts_late_authorizations`, `card_service_never_frees_counters` |
 | Two structs are named `LogRange` | `two_structs_named_log_range` |
@@ -40,7 +40,7 @@ Large replies through zone relays and refusals after a rise of the delay have th
 | Lead | Why no fix was found |
 |---|---|
 | The proxy key calls every proxy's `reload` | A proxy holds only that secret, so it cannot tell the cluster key from it, and its own unit reloads it with that key. A fix needs a key for each proxy, or signatures and a new format of `proxy.keys`. `reload` reads only the proxy's own files |
-| The proxy key forges reports of old disks | Replicas could authenticate their disk marks. But the commit index of a probe is the proxy's own conclusion from a quorum, and proving it needs a signature in each reply. Ignoring both reports would hide rollbacks that lose writes |
+| The proxy key forges reports of old disks | Replicas could authenticate their disk marks. But the commit index of a probe is the proxy's own conclusion from a quorum, and proving it needs a signature in each reply. Ignoring both reports would hide rollbacks that lose writes: `proxy_key_stops_restarting_replicas` |
 | Wrong passwords from one address delay a login | `wrong_passwords_from_same_address_delay_login`. A bound on the delay is a lower bound on the rate of guesses. A burst allowance of the cache only moves the number of connections at which the delay begins |
 | A twice-resumed snapshot repeats TLS key streams | `memory_snapshot_repeats_nonces`. The kernel's notice of a new VM generation arrives asynchronously, after the first records may have left, and `KeyUpdate` is deterministic |
 | A wider `validate_command` stops old replicas | `widened_validation_stops_old_replicas`. A fingerprint of its verdicts on sample commands would catch only the rules that the samples hit |

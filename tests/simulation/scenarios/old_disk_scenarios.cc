@@ -432,6 +432,31 @@ TEST_P(OldDiskScenario, ProxysCommitHoldsUpNoViewChangeWithoutAReboot) {
   EXPECT_EQ(cluster_->get_view_count(), 2u);
 }
 
+// See journal/bugs/proxy_key_stops_restarting_replicas.md.
+TEST_P(OldDiskScenario, KnownIssueFalseMarksOfAProxyStopRestartingReplicas) {
+  verifies_history_ = false;
+  start_cluster();
+  commit_credits(0, "bob", 3);
+  wait_for_convergence();
+  Probe probe{.header = {.incarnation = 1}};
+  probe.recorded_marks.assign(options_.replica_count, DiskMark{1000, WalSequence{1}});
+  Bytes buffer;
+  const ByteView message = encode_message(probe, get_replica(0).get_status().lineage.id, buffer);
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  cluster_->start_all();
+  for (int round = 0; round < 1000; ++round) {
+    for (ReplicaIndex index = 0; index < options_.replica_count; ++index)
+      cluster_->get_proxy(0).inject_message(PeerId{index}, message);
+    world_.run_for(100us);
+  }
+  world_.run_for(2s);
+  const bool has_leader = cluster_->find_leader() != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+  if (!has_leader) {
+    ASSERT_TRUE(cluster_->accept_loss());
+  }
+}
+
 // Replicas 3 and 4 know nothing of the accepted loss, and would confirm the original disk.
 TEST_P(OldDiskScenario, OriginalDoesNotReviveAReplacedLogAtThePathOfItsReplacement) {
   start_cluster();
