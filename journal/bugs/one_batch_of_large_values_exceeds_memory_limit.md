@@ -15,6 +15,11 @@ further writes are now deferred like those that wait for a disk read, and the pr
 applies only to batches with [`has_exact_since`](../exact-since.md). The count omits the encoding of pinned records, which
 [differs after a rebuild](rebuild_fails_after_hold_reuses_id.md); a first draft counted it, and would have let replicas diverge.
 
+**Regression.** A tester model ran two compatible programs, of which one skipped the `put` of an unchanged value. The count included each
+mutation, so they deferred different writes, and diverged. It now has only the values of 1 KiB or more that differ before and after a write, which
+compatible programs share. `ProgramsWithTheSameStatesDeferTheSameWrites` fails with the earlier count. Large values that a write creates and removes
+again have no bound.
+
 **Cost.** A pipeline of such writes takes a commit for each 8 MiB. One write is never split, so its own mutations have no bound.
 
 **Wrong guess.** That each command would have to declare its mutations.

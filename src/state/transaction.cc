@@ -1,6 +1,7 @@
 #include "state/transaction.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/coverage.h"
 #include "state/id_time.h"
@@ -11,6 +12,40 @@ namespace {
 
 // Few entries have larger undo and redo logs.
 constexpr size_t kMinCompactionBytes = size_t{8} << 20;
+
+// Smaller values do not count in get_mutated_bytes(). A change needs a new batch attribute.
+constexpr size_t kMinLargeValueBytes = 1024;
+
+bool has_large_value(ByteView log) {
+  while (log.size() >= kMinLargeValueBytes) {
+    if (Mutation::take_first(log)->get_record().get_value().size() >= kMinLargeValueBytes)
+      return true;
+  }
+  return false;
+}
+
+// Sums the large old and new values of the keys whose value a write has changed. Compatible
+// programs agree on those, but not on their mutations, and replicas not on a pinned record's
+// encoding.
+uint64_t count_changed_bytes(ByteView undo_log, const StateTable& table) {
+  std::vector<Mutation> mutations;
+  while (const auto mutation = Mutation::take_first(undo_log)) mutations.push_back(*mutation);
+  std::ranges::stable_sort(mutations, {}, &Mutation::get_key);
+  mutations.erase(std::ranges::unique(mutations, {}, &Mutation::get_key).begin(), mutations.end());
+  uint64_t byte_count = 0;
+  for (const Mutation mutation : mutations) {
+    std::array values{mutation.get_record().get_value(),
+                      table.find(mutation.get_key()).value_or(ByteView())};
+    for (ByteView& value : values) {
+      if (mutation.get_key().space == KeySpace::kPinned && !value.empty())
+        value = decode_pinned_record(value).value;
+    }
+    if (values[0] == values[1]) continue;
+    for (const ByteView value : values)
+      byte_count += value.size() >= kMinLargeValueBytes ? value.size() : 0;
+  }
+  return byte_count;
+}
 
 void check_value_size(size_t size) {
   if (size > kMaxValueBytes) [[unlikely]]
@@ -86,11 +121,16 @@ void Transaction::insert_record(const DedupKey& key, IdTime id_time, const Reque
 void Transaction::finish_write(const DedupKey& key, RequestRecord& record) {
   record.superseded_position = superseded_position_;
   insert_record(key, batch_->id_times[command_->begin.requests], record);
-  if (!has_pinned_value_) return;
-  record.has_extension_pin = has_extension_pin_;
-  mutated_bytes_ += pinned_value_.get_size();
-  apply_mutation(make_pinned_key(key),
-                 encode_pinned_record(record, pinned_value_.get_view(), scratch_));
+  if (has_pinned_value_) {
+    record.has_extension_pin = has_extension_pin_;
+    apply_mutation(make_pinned_key(key),
+                   encode_pinned_record(record, pinned_value_.get_view(), scratch_));
+  }
+  const ByteView undo_log = undo_log_.get_view().substr(command_undo_offset_);
+  if (has_large_value(undo_log) ||
+      has_large_value(redo_log_.get_view().substr(command_redo_offset_))) [[unlikely]] {
+    mutated_bytes_ += count_changed_bytes(undo_log, *table_);
+  }
 }
 
 void Transaction::undo_command() {
@@ -108,12 +148,8 @@ void Transaction::undo_command() {
 }
 
 void Transaction::apply_mutation(const TableKey& key, const std::optional<ByteView>& value) {
-  const size_t earlier_bytes = redo_log_.get_size() + undo_log_.get_size();
   table_->apply(key, Mutation::append(redo_log_, key, value), &undo_log_);
-  const size_t log_bytes = redo_log_.get_size() + undo_log_.get_size();
-  // The encoding of a pinned record differs between replicas, so only its value counts.
-  if (key.space != KeySpace::kPinned) mutated_bytes_ += log_bytes - earlier_bytes;
-  if (log_bytes <= compaction_bytes_) return;
+  if (redo_log_.get_size() + undo_log_.get_size() <= compaction_bytes_) return;
   // Each command of an entry may rewrite the same large value.
   command_redo_offset_ = compact_mutation_log(redo_log_, KeptMutation::kLast, command_redo_offset_);
   command_undo_offset_ =
@@ -155,7 +191,13 @@ void Transaction::set_value(ByteView key, KeySpace space, const std::optional<By
     return;
   }
   if (value) check_value_size(value->size());
-  apply_mutation(make_key(key, space), value);
+  const TableKey table_key = make_key(key, space);
+  // get_mutated_bytes() omits it, so it must take no memory in the logs.
+  if (value && value->size() >= kMinLargeValueBytes && table_->find(table_key) == value)
+      [[unlikely]] {
+    return;
+  }
+  apply_mutation(table_key, value);
 }
 
 std::optional<ByteView> Transaction::find(ByteView key) {
@@ -202,9 +244,8 @@ void Transaction::update_pinned(ByteView request_id, ByteView value) {
   const DedupKey key = hash_request_id(request_id);
   const auto pinned = table_->find(make_pinned_key(key));
   if (!pinned) return;
-  const PinnedRecord record = decode_pinned_record(*pinned);
-  mutated_bytes_ += record.value.size() + value.size();
-  apply_mutation(make_pinned_key(key), encode_pinned_record(record.request, value, scratch_));
+  apply_mutation(make_pinned_key(key),
+                 encode_pinned_record(decode_pinned_record(*pinned).request, value, scratch_));
 }
 
 void Transaction::unpin(ByteView request_id) {
@@ -213,8 +254,7 @@ void Transaction::unpin(ByteView request_id) {
   if (!pinned) return;
   // The ID stays for a further window. Otherwise the first copy of a batch could find it pinned,
   // and the second copy find nothing and execute.
-  const auto [request, value] = decode_pinned_record(*pinned);
-  mutated_bytes_ += value.size();
+  const RequestRecord request = decode_pinned_record(*pinned).request;
   if (may_expire_ids_) {
     insert_record(key, parse_id_time(request_id), request);
   } else {

@@ -31,8 +31,8 @@ class Transaction final : public StateWriter {
   void set_kept_records(std::span<const UnpinnedRecord> records) { kept_records_ = records; }
   ByteView get_redo_log() const { return redo_log_.get_view(); }
   ByteView get_undo_log() const { return undo_log_.get_view(); }
-  // Approximates what the entry has appended to both logs, including undone and compacted
-  // mutations. It is the same on all replicas.
+  // The bytes of the large values that the entry's writes have changed, old and new.
+  // It depends on the states between the writes alone.
   uint64_t get_mutated_bytes() const { return mutated_bytes_; }
   // Frees both logs if they are large.
   void finish_entry();

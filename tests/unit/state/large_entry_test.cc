@@ -26,10 +26,18 @@ class BitmapStore final : public StateMachine {
     Bytes value(state.find(key).value_or(""));
     value.resize(kMaxValueBytes);
     value[offset] = 1;
+    // A compatible program may reach the same state by other mutations.
+    if (has_redundant_mutations) {
+      state.put("scratch", value);
+      state.erase(key);
+      state.erase("scratch");
+    }
     state.put(key, value);
     reply.add_status(kStatusOk);
   }
   void apply_read(const ParsedCommand&, StateReader&, ReplyWriter&) const override {}
+
+  bool has_redundant_mutations = false;
 
  private:
   uint64_t key_count_;
@@ -110,6 +118,15 @@ TEST(LargeEntryTest, EntryThatChangesManyLargeValuesDefersItsLaterWrites) {
     EXPECT_LT(state.executor.get_speculative_bytes(), 10U << 20);
     state.executor.commit(state.executor.get_executed().point.index, builder);
   }
+}
+
+TEST(LargeEntryTest, ProgramsWithTheSameStatesDeferTheSameWrites) {
+  BitmapExecutor state(100);
+  BitmapExecutor redundant_state(100);
+  redundant_state.store.has_redundant_mutations = true;
+  const Lines replies = execute_pipeline(state, 0, 100, {.has_exact_since = true});
+  EXPECT_EQ(replies.back(), "skipped");
+  EXPECT_EQ(execute_pipeline(redundant_state, 0, 100, {.has_exact_since = true}), replies);
 }
 
 TEST(LargeEntryTest, EntryOfAnEarlierReleaseDefersNoWriteForItsSize) {
