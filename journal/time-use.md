@@ -61,6 +61,22 @@ Six runs with `--warmup 15 --duration 60` on another such machine were all inval
 | None | 45%, 34%, 65% | 39, 683, 601 | 30 to 83 |
 | The leader is killed | 18%, 10%, 32% | 455, 408, 4,495 | 33 to 59 |
 
+## With and without the disk
+
+`customer --warmup 8 --duration 45 --check off` ran without a fault on a quiet machine, once with its data on the shared disk and once with
+`--data-dir /dev/shm`. The replicas do the same checkpoints, merges and flushes in both. 0.4.0 and 9d8f5c3d alternated. The host was 3 to 4% idle in every run.
+
+| Build | Data | Failed, thousands of 13,500 | p50, ms | Longest gap, ms | Steal time, % |
+|---|---|---|---|---|---|
+| 0.4.0 | Disk | 300\*, 949\*, 297\* | 2.6, 4.7, 2.0 | 137, 175, 180 | 1, 2, 0 |
+| 9d8f5c3d | Disk | 1,199\*, 563\*, 0 | 3.6, 2.0, 1.8 | 32, 41, 82 | 2, 0, 0 |
+| 0.4.0 | tmpfs | 118\*, 0, 0 | 4.4, 1.6, 1.5 | 115, 19, 11 | 1, 0, 0 |
+| 9d8f5c3d | tmpfs | 0, 0, 0 | 3.0, 1.9, 1.4 | 23, 9, 14 | 4, 1, 0 |
+
+A \* marks a run in which the load generator fell behind too. Those are exactly the runs with failed commands. So the background work does not stall commits by
+itself: without the device, no command of today's build failed. The refusals need a host with one idle core whose disk also takes 520 to 630 MB/s
+from five replicas. Whether a replica's own background writes would delay its flushes on a disk of its own is not measured.
+
 ## What stands in the way
 
 The valid run is within twice the limit. The host has about one idle core, two thirds of its CPU time are in the kernel, and five replicas share one disk.
@@ -78,3 +94,10 @@ with 0.4.0, three times each. The ranges of the two builds overlap in every row,
 | `light` | 422; 664; 438 | 631; 471; 614 |
 | `large-payloads` | 1,262; 2,015; 1,294 | 1,393; 1,327; 1,589 |
 | `throughput --rate 400000` | 8,782; 1,851; 1,524 | 1,589; 2,261; 1,425 |
+
+The runs of 9d8f5c3d [above](#with-and-without-the-disk) also had these, for 5 s each. Those ranges overlap too.
+
+| Profile, p50 in us | 0.4.0 | 9d8f5c3d |
+|---|---|---|
+| `light` | 430; 397; 414 | 504; 414; 406 |
+| `large-payloads` | 1,098; 1,163; 1,098 | 1,294; 1,130; 1,098 |
