@@ -74,7 +74,7 @@ Six runs with `--warmup 15 --duration 60` on another such machine were all inval
 | 9d8f5c3d | tmpfs | 0, 0, 0 | 3.0, 1.9, 1.4 | 23, 9, 14 | 4, 1, 0 |
 
 A \* marks a run in which the load generator fell behind too. Those are exactly the runs with failed commands. So the background work does not stall commits by
-itself: without the device, no command of today's build failed. The refusals need a host with one idle core whose disk also takes 520 to 630 MB/s
+itself: without the device, no command of today's build failed. Its refusals came only on a host with one idle core whose disk also took 520 to 630 MB/s
 from five replicas. Whether a replica's own background writes would delay its flushes on a disk of its own is not measured.
 
 ## What stands in the way
