@@ -12,5 +12,4 @@ One reader has analyzed these, and built no fix.
 | Issue | Why it stays | Test |
 |---|---|---|
 | A leader pauses its execution to replace a damaged checkpoint | A follower's checkpoint is behind a leader that keeps executing. A handover before the pause needs the storage to report the damage to the protocol | `KnownIssueLeaderPausesExecutionToReplaceItsCheckpoint` |
-| Every replica's state files are damaged, and the history is trimmed without an archive | No file determines the state, so only a backup helps | |
 | Two replicas disagree while the third is down | Either may be the wrong one, so any answer could be wrong | |

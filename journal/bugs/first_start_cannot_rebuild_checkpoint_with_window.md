@@ -11,7 +11,9 @@ is a sum, so the rebuild tries each position at which the window may have been s
 second replay.
 
 **Still open.** A window or batch age that was changed later has more unknowns than a search can try. Accepting another
-record could make the write-ahead log's retries execute again.
+record could make the write-ahead log's retries execute again. A search over the first window and both positions was tried.
+It repaired the expected failure's log of 100 writes after 26 million candidates and 7 s. That time grows with the window and with the
+square of the log's length, so a million writes would take over 20 years, and the search was reverted.
 
 **Tests.** `RequestIdExpiryTest.CheckpointWhoseManifestLacksTheWindowIsRebuilt`, and the expected failure
 `KnownIssueCheckpointIsNotRebuiltWithoutTheRecordOfAChangedWindow`.

@@ -15,7 +15,11 @@ holds by it, and removes their superseded positions until the hash matches. That
 **Rejected.** Accepting the replay without the table's hash would drop the only check of its result, and the rebuilt
 replica would differ in its state hash from an intact one that returns.
 
-**Still open.** The search can fail after several changes, or if a reused ID was within one batch of the floor.
+**Several changes.** If that order fails, the rebuild tries every subset of up to 24 such holds
+(`CheckpointWithFewReusedIdsIsRebuiltAfterTwoChangesOfTheBatchAge`, an expected failure before).
+
+**Still open.** With more holds, that is a subset sum over 128-bit hashes, whose cost doubles with each. A reused ID within one batch of
+the floor can fail too.
 
 **Tests.** `RequestIdExpiryTest.CheckpointOfAnEarlierReleaseIsRebuiltAfterAChangeOfTheBatchAge`, and the expected failure
 `KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge`.

@@ -10,7 +10,6 @@
   replaced checkpoint's, and a voter no longer replays the whole log in its place.
 - **Rejected:** Verifying the log through the source's stored pages. It fails once the source has released them.
 - **Cost:** A replaced log is discarded only after a download, and needs a source with an intact checkpoint.
-- **Limit:** The source must still answer once between the discard and the publication, usually within a second. A disk
-  without room for both checkpoints and two reserves discards first. A tester found that the staged files otherwise took
-  the space of `abandoned/`, which can still happen if the abandoned writes and the history's copy exceed those reserves.
+- **Limit:** The source must still answer once between the discard and the publication, usually within a second. For a full disk,
+  see [a later find](tight_disk_takeover_discards_first.md).
 - **Test:** `LaggingReplicaKeepsItsStateUntilItHasTheSourcesCheckpoint`.

@@ -226,7 +226,18 @@ Result<VerificationReport> verify_stored_state(FileSystem& file_system, const St
 
   CIDREL_RETURN_IF_ERROR(verify_history_origin_file(file_system, state.directory));
   CIDREL_ASSIGN_OR_RETURN(const HistorySource history, state.open_history(file_system));
-  CIDREL_ASSIGN_OR_RETURN(report.history, verify_history(history));
+  const Result<PositionRange> verified = verify_history(history);
+  const bool has_gap = verified ? verified->last < report.checkpoint_position
+                                : verified.get_error().error_number == ENOENT;
+  if (has_gap && !state.backup) {
+    return make_error(
+        "{}; the replica had yet to copy those entries, or has lost them. Start it, and keep the "
+        "other disks until it is ready",
+        verified ? fmt::format("the history in {} ends at position {}, before its checkpoint at {}",
+                               state.directory, verified->last, report.checkpoint_position)
+                 : verified.get_error().message);
+  }
+  CIDREL_ASSIGN_OR_RETURN(report.history, verified);
   const PositionRange expected =
       state.backup ? state.backup->history
                    : PositionRange{report.history.first, report.checkpoint_position};

@@ -219,6 +219,9 @@ class OpenHistory final : public History {
            staging_.get_oldest_peer_position() > get_last_position() + 1;
   }
   uint64_t get_fetched_staging_bytes() const override { return download_.get_fetched_bytes(); }
+  Status record_source_trim(ReplicaIndex source) override {
+    return repair_.record_source_trim(source);
+  }
   void set_live_peers(const std::vector<ReplicaIndex>& peers) override {
     repair_.set_live_peers(peers);
   }
@@ -421,8 +424,12 @@ class OpenHistory final : public History {
   Position get_orphaned_position() const override { return orphans_.get_orphaned_position(); }
   // A proxy takes earlier positions for unreadable, and the archive may have any of them.
   Position get_oldest_position() const override {
-    return archive_ ? Position{1}
-                    : std::max(catalog_.get_first_position(), catalog_.get_deferred_trim().end);
+    if (archive_) return Position{1};
+    // A replica that has abandoned its transfer executes the log from its start.
+    const Position trim_end = catalog_.get_deferred_trim().end;
+    return trim_end != Position() && trim_end <= get_durable_position() + 1
+               ? trim_end
+               : catalog_.get_first_position();
   }
   std::optional<PositionRange> find_archived_range() const override {
     if (!archive_) return std::nullopt;
@@ -640,7 +647,7 @@ class OpenHistory final : public History {
   Error make_missing_error(const HistoryReadRequest& request, const Error& local_error) const {
     const auto lost =
         request.can_wait ? std::nullopt : repair_.find_range_lost_by_all_members(request.from);
-    if (!lost) return local_error;
+    if (!lost || repair_.is_trimmed_by_peers(request.from)) return local_error;
     return {fmt::format("every replica has lost the positions {} to {}: {}", lost->first,
                         lost->last, local_error.message),
             kUnavailableObjectError};
@@ -652,6 +659,7 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments());
     CIDREL_RETURN_IF_ERROR(staging_.remove_staged_orphans(orphans_));
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
+    if (is_complete) repair_.clear_gaps();
     Result<bool> has_repaired =
         is_complete ? false : repair_.run_step(backfill_end, durable_position, runner, orphans_);
     if (has_repaired && *has_repaired) return true;

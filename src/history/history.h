@@ -95,6 +95,10 @@ class History {
   // gives up this replica's copies in the write-ahead log. An Error ends the attempt, and keeps
   // what has been fetched.
   virtual Result<bool> stage_through(Position position, uint64_t epoch, ReplicaIndex source) = 0;
+  // For a state transfer into an empty history: stores which positions `source` has trimmed, so
+  // that they never count as lost, even if it fails before they are fetched. Thread-safe, and
+  // blocks.
+  virtual Status record_source_trim(ReplicaIndex source) = 0;
   // Names the peers that are known to be alive, until cancel_staging(). If those have trimmed a
   // position that this replica's limit would trim too, no call waits for the others.
   virtual void set_live_peers(const std::vector<ReplicaIndex>& peers) = 0;

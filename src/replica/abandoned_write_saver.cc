@@ -9,6 +9,7 @@
 #include "disk/data_layout.h"
 #include "disk/file_util.h"
 #include "history/archive/archive_reader.h"
+#include "history/segment/segment_catalog.h"
 #include "net/old_release.h"
 #include "node/json_text.h"
 #include "protocol/types/quorum.h"
@@ -30,6 +31,30 @@ struct LogOutline {
   InheritedRanges inherited_ranges;
   CIDREL_FIELDS(last_position, branches, inherited_ranges)
 };
+
+// Returns nothing if `source` runs release 0.4.0.
+Result<std::optional<LogOutline>> fetch_log_outline(PeerRpcClient& peers, ReplicaIndex source) {
+  const Result<Bytes> answer = peers.call(source, kBranchesMethod, {});
+  if (!answer) {
+    if (!indicates_missing_method(answer.get_error())) return answer.get_error();
+    return std::optional<LogOutline>();
+  }
+  std::optional<LogOutline> outline = decode_value<LogOutline>(*answer);
+  if (!outline) return make_error("the answer to {} is malformed", kBranchesMethod);
+  return outline;
+}
+
+// Returns the first position that the log of `outline` may lack, for the entries of `range` with
+// `branches` that were committed in `epoch`. It may be outside `range`.
+Position find_branch_position(const LogOutline& outline, const LogBranches& branches,
+                              PositionRange range, uint64_t epoch) {
+  range.last = std::min(range.last, outline.last_position);
+  Position position = branches.find_conflict(outline.branches, range).value_or(range.last + 1);
+  for (const InheritedRange& inherited : outline.inherited_ranges) {
+    if (inherited.commit_epoch > epoch) position = std::min(position, inherited.positions.first);
+  }
+  return position;
+}
 
 // Creates its file with the first line.
 class LineFile {
@@ -182,6 +207,35 @@ Status AbandonedWriteSaver::save_uncommitted_writes(const ReplicaLog& log, uint6
     if (get_epoch(entry.key.view) >= new_epoch) break;
     CIDREL_RETURN_IF_ERROR(file.append_writes(index, entry.batch->payload));
   }
+  CIDREL_RETURN_IF_ERROR(file.finish_file());
+  const std::shared_ptr<const LogFragments> fragments = parameters_.get_fragments();
+  return fragments ? save_fragments(*fragments, log.get_last_index(), new_epoch) : Status();
+}
+
+// The replay has ended at `last_index`.
+Status AbandonedWriteSaver::save_fragments(const LogFragments& fragments, LogIndex last_index,
+                                           uint64_t new_epoch) {
+  const LogIndex first_index = std::max(last_index, fragments.base.index) + 1;
+  EntryFile file(parameters_, commands_,
+                 fmt::format("before-epoch-{}-damaged-indexes-{}-{}.jsonl", new_epoch, first_index,
+                             fragments.get_last_index() + fragments.unsynced_keys.size()));
+  std::vector<OrderKey> keys = fragments.keys;
+  keys.insert(keys.end(), fragments.unsynced_keys.begin(), fragments.unsynced_keys.end());
+  std::map<BatchId, SharedBytes> payloads = fragments.payloads;
+  bool has_lost_key = false;
+  LogIndex index = fragments.base.index;
+  for (const OrderKey& key : keys) {
+    const auto payload =
+        key == OrderKey() ? decltype(payloads)::node_type() : payloads.extract(key.batch_id);
+    if (++index < first_index || get_epoch(key.view) >= new_epoch) continue;
+    has_lost_key |= key == OrderKey();
+    CIDREL_RETURN_IF_ERROR(payload ? file.append_writes(index, payload.mapped())
+                                   : file.append_omission("indexes", index.value, index.value));
+  }
+  if (has_lost_key) {
+    for (const SharedBytes& payload : payloads | std::views::values)
+      CIDREL_RETURN_IF_ERROR(file.append_writes(LogIndex(), payload));
+  }
   return file.finish_file();
 }
 
@@ -217,11 +271,13 @@ bool AbandonedWriteSaver::save_committed_writes(const Replica::AbandonedState& s
       [this, status, entries = std::move(entries), source = *state.source,
        epoch = get_epoch(state.commit_view), log_id = parameters_.get_checkpoint_log_id()] {
         *status = copy_history(source, epoch, log_id);
+        if (*status) *status = copy_orphans(source, epoch);
         if (*status) *status = copy_unexecuted_entries(entries, epoch);
       },
       [this, status, progress, time = state.time] {
         next_attempt_time_ = time + (*status ? 0ms : kRetryInterval);
         if (*status) saved_state_ = progress;
+        if (!*status && is_resource_exhaustion(status->get_error())) parameters_.handle_full_disk();
         const std::string error = *status ? "" : status->get_error().message;
         if (std::exchange(last_error_, error) != error && !error.empty())
           log_event(LogLevel::kWarning, "abandoned_writes_not_saved", "{}", error);
@@ -229,35 +285,15 @@ bool AbandonedWriteSaver::save_committed_writes(const Replica::AbandonedState& s
   return false;
 }
 
-// Returns the first position of `range` that the log of `source` may lack, or nothing if `source`
-// runs release 0.4.0.
-Result<std::optional<Position>> AbandonedWriteSaver::find_branch_position(ReplicaIndex source,
-                                                                          PositionRange range,
-                                                                          uint64_t epoch) {
-  const Result<Bytes> answer = parameters_.peers.call(source, kBranchesMethod, {});
-  if (!answer) {
-    if (!indicates_missing_method(answer.get_error())) return answer.get_error();
-    return std::optional<Position>();
-  }
-  const std::optional<LogOutline> outline = decode_value<LogOutline>(*answer);
-  if (!outline) return make_error("the answer to {} is malformed", kBranchesMethod);
-  const PositionRange common{{1}, std::min(range.last, outline->last_position)};
-  Position position = parameters_.history.get_branches(common)
-                          .find_conflict(outline->branches, common)
-                          .value_or(common.last + 1);
-  for (const InheritedRange& inherited : outline->inherited_ranges) {
-    if (inherited.commit_epoch > epoch) position = std::min(position, inherited.positions.first);
-  }
-  return std::optional(position);
-}
-
 Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch, uint64_t log_id) {
   History& history = parameters_.history;
   CIDREL_ASSIGN_OR_RETURN(const HistoryPage tail, history.read({.from = {1}, .max_count = 0}));
   PositionRange range{{1}, tail.last_position};
   if (range.get_count() == 0) return {};
-  CIDREL_ASSIGN_OR_RETURN(const std::optional<Position> branch_position,
-                          find_branch_position(source, range, epoch));
+  CIDREL_ASSIGN_OR_RETURN(const auto outline, fetch_log_outline(parameters_.peers, source));
+  std::optional<Position> branch_position;
+  if (outline)
+    branch_position = find_branch_position(*outline, history.get_branches(range), range, epoch);
   range.first = branch_position.value_or(range.first);
   LineFile file(parameters_.file_system, parameters_.data_directory,
                 fmt::format("epoch-{}-positions-{}-{}.jsonl", epoch, range.first, range.last));
@@ -308,6 +344,60 @@ Status AbandonedWriteSaver::copy_history(ReplicaIndex source, uint64_t epoch, ui
       CIDREL_RETURN_IF_ERROR(file.append_line(format_entry(commands_, position, entry)));
     }
   }
+  return file.finish_file();
+}
+
+// A start sets the segments after its checkpoint aside, and a damaged write-ahead log does not
+// yield their entries again. The preparation of the discard has copied those with references.
+Status AbandonedWriteSaver::copy_orphans(ReplicaIndex source, uint64_t epoch) {
+  CIDREL_ASSIGN_OR_RETURN(const HistoryPage tail,
+                          parameters_.history.read({.from = {1}, .max_count = 0}));
+  const PositionRange range{tail.last_position + 1, parameters_.history.get_orphaned_position()};
+  if (range.get_count() == 0) return {};
+  CIDREL_ASSIGN_OR_RETURN(const auto outline, fetch_log_outline(parameters_.peers, source));
+  FileSystem& file_system = parameters_.file_system;
+  const std::string directory = join_path(parameters_.data_directory, kHistoryDirectoryName);
+  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  LineFile file(
+      file_system, parameters_.data_directory,
+      fmt::format("epoch-{}-orphaned-positions-{}-{}.jsonl", epoch, range.first, range.last));
+  Position position = range.first;
+  // The names sort by their last position.
+  for (const std::string& name : names) {
+    if (!name.ends_with(kOrphanSuffix)) continue;
+    const auto stored = parse_segment_name(name.substr(0, name.size() - kOrphanSuffix.size()));
+    if (!stored || stored->last < position) continue;
+    const std::string path = join_path(directory, name);
+    CIDREL_ASSIGN_OR_RETURN(auto input,
+                            file_system.open_file(path, OpenMode::kRead, Caching::kDirect));
+    const Result<SegmentReader> reader = SegmentReader::open(std::move(input), path, *stored);
+    if (!reader && is_resource_exhaustion(reader.get_error())) return reader.get_error();
+    if (!reader) continue;
+    Position first = std::max(position, stored->first);
+    if (first > position)
+      CIDREL_RETURN_IF_ERROR(file.append_omission("positions", position.value, first.value - 1));
+    if (outline)
+      first =
+          std::max(first, find_branch_position(*outline, reader->get_branches(), *stored, epoch));
+    for (const SegmentBlock& block : reader->get_blocks()) {
+      if (block.last_position < first) continue;
+      if (!runner_->pause_for({})) return make_error("the replica is stopping");
+      const auto count = static_cast<uint32_t>(block.last_position - first + 1);
+      const Result<HistoryPage> page = reader->read({first, count, kMaxHistoryPageBytes});
+      if (!page && is_resource_exhaustion(page.get_error())) return page.get_error();
+      ByteReader entries(page ? ByteView(page->entries) : ByteView());
+      for (HistoryEntry entry; entries.read(entry); ++first)
+        CIDREL_RETURN_IF_ERROR(file.append_line(format_entry(commands_, first, entry)));
+      if (first <= block.last_position) {
+        CIDREL_RETURN_IF_ERROR(
+            file.append_omission("positions", first.value, block.last_position.value));
+      }
+      first = block.last_position + 1;
+    }
+    position = stored->last + 1;
+  }
+  if (position <= range.last)
+    CIDREL_RETURN_IF_ERROR(file.append_omission("positions", position.value, range.last.value));
   return file.finish_file();
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "history/history.h"
+#include "protocol/log/log_fragments.h"
 #include "protocol/log/stored_log.h"
 #include "protocol/replica.h"
 #include "state/command_table.h"
@@ -32,18 +33,22 @@ class AbandonedWriteSaver {
     std::string cluster_id;
     // Names the log whose archive has the entries that the history has trimmed.
     std::function<uint64_t()> get_checkpoint_log_id;
+    std::function<void()> handle_full_disk;  // For save_committed_writes().
+    // Returns the intact records of a damaged write-ahead log, or null.
+    std::function<std::shared_ptr<const LogFragments>()> get_fragments;
   };
 
   explicit AbandonedWriteSaver(Parameters parameters);
 
   void register_methods(RpcRegistry& registry);
 
-  // Saves the writes after the commit point of `log` that were ordered before `new_epoch`. Blocks.
+  // Saves the writes after the commit point of `log` that were ordered before `new_epoch`, and
+  // those after any damage of the write-ahead log. Blocks.
   Status save_uncommitted_writes(const ReplicaLog& log, uint64_t new_epoch);
   // Saves the abandoned entries of `suffix`. Blocks.
   Status save_gap_suffix(const GapSuffix& suffix);
-  // Saves the history from where the new log differs, and the committed entries that are not
-  // executed, in the background. Call it until it returns true.
+  // Saves the history and its orphans from where the new log differs, and the committed entries
+  // that are not executed, in the background. Call it until it returns true.
   bool save_committed_writes(const Replica::AbandonedState& state);
 
  private:
@@ -54,8 +59,8 @@ class AbandonedWriteSaver {
     std::vector<SharedBytes> later_payloads;
   };
 
-  Result<std::optional<Position>> find_branch_position(ReplicaIndex source, PositionRange range,
-                                                       uint64_t epoch);
+  Status save_fragments(const LogFragments& fragments, LogIndex last_index, uint64_t new_epoch);
+  Status copy_orphans(ReplicaIndex source, uint64_t epoch);
   Status copy_history(ReplicaIndex source, uint64_t epoch, uint64_t log_id);
   Status copy_unexecuted_entries(const UnexecutedEntries& entries, uint64_t epoch);
 

@@ -21,10 +21,10 @@ class LogRepairer {
   void register_methods(RpcRegistry& registry);
   // Extends the log of `replica` while that is recovering. Call it at least every 100 ms.
   void poll(MonotonicTime now, Replica& replica);
-
- private:
+  // Returns this disk's own fragments, or null once the recovery has ended. Thread-safe.
   std::shared_ptr<const LogFragments> get_fragments() const;
 
+ private:
   const PeerList peer_list_;
   PeerRpcClient& peers_;
   MonotonicTime next_attempt_time_;  // kNever while an attempt runs, and after the last one.

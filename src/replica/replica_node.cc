@@ -152,7 +152,11 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   AbandonedWriteSaver& saver = node->abandoned_write_saver_.emplace(AbandonedWriteSaver::Parameters{
       storage.file_system, storage.directory, node->get_history(), *node->stored_log_,
       storage.state_machine, storage.request_id_key, *node->peers_, environment.wal_runner_factory,
-      archive_store, storage.cluster_id, get_checkpoint_log_id});
+      archive_store, storage.cluster_id, get_checkpoint_log_id,
+      std::bind_front(&StorageEngine::request_staging_space, node->storage_.get()),
+      [&node = *node] {
+        return node.log_repairer_ ? node.log_repairer_->get_fragments() : nullptr;
+      }});
   const auto create_replica = [&node = *node, &saver, protocol](const ReplicaIdentity& role,
                                                                 RestoredReplica state,
                                                                 ClockReading now) {

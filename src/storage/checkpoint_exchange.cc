@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/replica_names.h"
+#include "protocol/types/quorum.h"
 
 namespace cidrel {
 namespace {
@@ -36,16 +37,18 @@ void CheckpointExchange::request_transfer(LogIndex minimum_index, std::vector<Re
 }
 
 void CheckpointExchange::stage_replacement(LogIndex minimum_index,
-                                           std::vector<ReplicaIndex> sources,
+                                           std::vector<ReplicaIndex> sources, View commit_view,
                                            const LocalState& state) {
   if (!staging_index_ || minimum_index == LogIndex()) cancel_transfer();
   if (minimum_index == LogIndex()) return;
   staging_index_ = state.committed_index;
+  staging_source_count_ = sources.size();
   cleanup_time_ = kNever;
   transfer_.request({.minimum_index = minimum_index,
                      .sources = std::move(sources),
                      .damaged_names = scrubber_.list_damaged_names(),
-                     .only_stages_files = true});
+                     .only_stages_files = true,
+                     .replaced_epoch = get_epoch(commit_view)});
 }
 
 void CheckpointExchange::cancel_transfer() {
@@ -107,6 +110,8 @@ void CheckpointExchange::run_maintenance(MonotonicTime now, const LocalState& st
   }
   if (now >= pause_end_time_) is_pausing_ = false;
   update_transfer(state);
+  if (needs_staging_space_.exchange(false) && staging_index_ && staging_source_count_ > 1)
+    transfer_.remove_staged_files();
 
   // After a restart the request for a transfer may take a while, so staged files are kept until
   // the replica has evidently gone on without them.

@@ -53,8 +53,14 @@ class CheckpointExchange {
   }
   // See Application::stage_replacement().
   void stage_replacement(LogIndex minimum_index, std::vector<ReplicaIndex> sources,
-                         const LocalState& state);
-  // False once its files are staged, or have turned out not to fit beside the current ones.
+                         View commit_view, const LocalState& state);
+  // The history must be copied before a discard too, and takes its space first.
+  void set_staging_paused(bool is_paused) { is_staging_paused_ = is_paused; }
+  // For another file that must precede the discard, and does not fit. Removes the staged files
+  // soon, unless the new log has only one source. Thread-safe.
+  void request_staging_space() { needs_staging_space_ = true; }
+  // False once its files are staged, or have turned out not to fit beside the current ones while
+  // several sources have the new log.
   bool awaits_replacement() const {
     return staging_index_ && !transfer_.get_progress().has_staging_ended;
   }
@@ -64,7 +70,9 @@ class CheckpointExchange {
   // Call it periodically.
   void run_maintenance(MonotonicTime now, const LocalState& state);
   // Call it after each task completion, and at the returned time.
-  MonotonicTime poll(MonotonicTime now) { return transfer_.poll(now); }
+  MonotonicTime poll(MonotonicTime now) {
+    return staging_index_ && is_staging_paused_ ? kNever : transfer_.poll(now);
+  }
 
   // While this is true, the caller executes nothing.
   bool is_pausing_execution() const { return is_pausing_; }
@@ -87,6 +95,9 @@ class CheckpointExchange {
   LogIndex requested_index_;
   std::vector<ReplicaIndex> requested_sources_;
   std::optional<LogIndex> staging_index_;  // The committed index at the last stage_replacement().
+  size_t staging_source_count_ = 0;
+  bool is_staging_paused_ = false;
+  std::atomic<bool> needs_staging_space_ = false;
   Position requested_max_gap_position_ = kMaxPosition;
   Position last_held_position_ = kMaxPosition;
   bool is_log_empty_ = false;

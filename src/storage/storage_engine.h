@@ -86,11 +86,15 @@ class StorageEngine final : public Application, private CommitObserver {
   }
   void stage_replacement(LogIndex minimum_index,
                          const std::vector<ReplicaIndex>& sources) override {
-    exchange_.stage_replacement(minimum_index, sources, get_local_state());
+    exchange_.stage_replacement(minimum_index, sources, commit_view_, get_local_state());
   }
   bool prepare_discard() override {
-    return history_->prepare_discard() && !exchange_.awaits_replacement();
+    const bool is_history_prepared = history_->prepare_discard();
+    exchange_.set_staging_paused(!is_history_prepared);
+    return is_history_prepared && !exchange_.awaits_replacement();
   }
+  // See CheckpointExchange::request_staging_space(). Thread-safe.
+  void request_staging_space() { exchange_.request_staging_space(); }
   void discard_state() override;
 
   // The newest entry that the checkpoint or a hash of an earlier process covers.

@@ -48,6 +48,12 @@ std::optional<Hash128> read_stored_hash(const HistorySource& source, Position po
   return std::nullopt;
 }
 
+// The result's `end` is 0 unless `report` is trimmed.
+DeferredTrim parse_trim_report(const Result<HistoryPage>& report) {
+  if (!report || !report->is_trimmed) return {};
+  return {std::min(report->oldest_position, report->dropped_position + 1), report->retention_bytes};
+}
+
 Error make_lost_error(Position position) {
   return {fmt::format("no replica has an intact copy of position {}", position), ENODATA};
 }
@@ -115,9 +121,18 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
     if (missing->is_damaged && gap.range.get_count() > 0) gap.range = missing->range;
     lost_count += gap.range.get_count();
     if (repaired.get_error().error_number == ENODATA && !missing->is_damaged &&
-        gap.range.contains(catalog_.get_first_position())) {
+        checker_ == nullptr && gap.range.get_count() > 0) {
+      const DeferredTrim trim = parse_trim_report(read_from_peers(
+          {.from = gap.range.first, .max_count = 1, .is_archive_allowed = false},
+          /*unresponsive_mask=*/0, /*gap_peers=*/nullptr, /*awaits_members=*/false));
+      gap.is_trimmed = trim.end > gap.range.last;
+      const Status recorded =
+          gap.range.contains(catalog_.get_first_position())
+              ? catalog_.set_deferred_trim(
+                    {std::min(trim.end, gap.range.last + 1), trim.retention_bytes})
+              : Status();
       // Without the record, this replica is not ready, so its peers cannot be removed.
-      if (const Status recorded = record_deferred_trim(gap.range); !recorded) {
+      if (!recorded) {
         result = recorded.get_error();
         lost_count -= gap.range.get_count();
       }
@@ -132,15 +147,10 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   return result;
 }
 
-Status HistoryRepair::record_deferred_trim(PositionRange range) {
-  if (checker_ != nullptr || peers_.list_other_members().empty()) return {};
-  const Result<HistoryPage> report =
-      read_from_peers({.from = range.first, .max_count = 1, .is_archive_allowed = false},
-                      /*unresponsive_mask=*/0, /*gap_peers=*/nullptr, /*awaits_members=*/false);
-  if (!report || !report->is_trimmed) return {};
-  return catalog_.set_deferred_trim(
-      {std::min({report->oldest_position, report->dropped_position + 1, range.last + 1}),
-       report->retention_bytes});
+Status HistoryRepair::record_source_trim(ReplicaIndex source) {
+  if (checker_ != nullptr) return {};
+  return catalog_.set_deferred_trim(parse_trim_report(read_history_from_replica(
+      client_, source, {.from = {1}, .max_count = 1, .is_archive_allowed = false})));
 }
 
 void HistoryRepair::clear_gaps() {

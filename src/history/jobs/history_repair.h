@@ -72,6 +72,10 @@ class HistoryRepair {
   std::optional<PositionRange> find_lost_range(Position position) const;
   // The same, if the other members have confirmed it too.
   std::optional<PositionRange> find_range_lost_by_all_members(Position position) const;
+  // Whether the gap around `position` exists because the peers have trimmed it.
+  bool is_trimmed_by_peers(Position position) const { return find_gap(position).is_trimmed; }
+  // See History::record_source_trim().
+  Status record_source_trim(ReplicaIndex source);
   // Returns the other members that may have entries which the peers lack.
   std::vector<ReplicaIndex> list_possible_holders() const;
   // Returns blocks from the start of `range`, or none if the first live peer sends no valid ones.
@@ -81,13 +85,14 @@ class HistoryRepair {
   Result<Bytes> handle_block_request(ByteView request) const;
   // Returns the first position from the requested one on that is neither absent nor trimmed.
   Result<Bytes> handle_absence_request(ByteView request) const;
-  // After a discard, since the gaps belong to the previous log.
+  // Once nothing is missing, and after a discard, since the gaps belong to the previous log.
   void clear_gaps();
 
  private:
   struct Gap {
     PositionRange range;
     bool is_lost = false;
+    bool is_trimmed = false;
     uint64_t holder_mask = 0;  // The other members that have not confirmed its absence.
   };
 
@@ -104,8 +109,6 @@ class HistoryRepair {
   // has. With `awaits_members`, fails with ENODATA while a member may still supply the position.
   Result<HistoryPage> read_trimmed_from_other_members(HistoryReadRequest request,
                                                       HistoryPage report, bool awaits_members);
-  // For the catalog's first `range`, which no source supplies and no orphan has. See DeferredTrim.
-  Status record_deferred_trim(PositionRange range);
   // No majority checks the execution of such a member. Returns whether it has this replica's
   // request hash at or after `position`, which covers the commands and replies through `position`.
   bool is_member_history_proven(ReplicaIndex member, Position position);

@@ -707,6 +707,7 @@ Status SegmentCatalog::trim_before(Position first_position, uint64_t max_spare_b
 }
 
 Status SegmentCatalog::set_deferred_trim(DeferredTrim trim) {
+  const std::scoped_lock file_lock(bounds_file_mutex_);
   if (const std::scoped_lock lock(mutex_); trim.end <= deferred_trim_.end) return {};
   CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system_, join_path(directory_, kDeferredTrimName),
                                              kDeferredTrimFormat, encode_values(trim)));

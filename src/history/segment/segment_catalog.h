@@ -33,7 +33,7 @@ struct HistoryBounds {
                 archived_log_id)
 };
 
-// The peers have trimmed the positions before `end`, but a member that does not answer may have
+// The peers have trimmed the positions before `end`, but another member may still have
 // them.
 struct DeferredTrim {
   Position end;

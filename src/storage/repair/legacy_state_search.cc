@@ -1,6 +1,7 @@
 #include "storage/repair/legacy_state_search.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "state/request_record.h"
 
@@ -8,9 +9,36 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kPositionsPerCancellationCheck = uint64_t{1} << 20;
+constexpr size_t kMaxSubsetCandidates = 24;
 
 Hash128 hash_record(Mutation mutation) {
   return compute_hash128(mutation.get_record().get_encoding());
+}
+
+struct Candidate {
+  // The source has the superseded position if the batch age changed at or after this one.
+  Position min_change_position;
+  Hash128 hash_difference;
+  Bytes mutation;
+};
+
+// Tries every subset, in the order of a Gray code, so that each takes one addition.
+std::optional<Bytes> find_subset_mutations(const std::vector<Candidate>& candidates, Hash128 hash,
+                                           Hash128 expected_hash) {
+  if (candidates.size() > kMaxSubsetCandidates) return std::nullopt;
+  uint32_t mask = 0;
+  for (uint32_t step = 1; hash != expected_hash; ++step) {
+    const size_t index = std::countr_zero(step);
+    if (index == candidates.size()) return std::nullopt;
+    mask ^= 1U << index;
+    const Hash128 difference = candidates[index].hash_difference;
+    hash = (mask >> index & 1) != 0 ? hash + difference : hash - difference;
+  }
+  Bytes mutations;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    if ((mask >> index & 1) != 0) mutations += candidates[index].mutation;
+  }
+  return mutations;
 }
 
 }  // namespace
@@ -37,12 +65,6 @@ std::optional<Bytes> find_window_record(const StateTable& table, const StateSumm
 std::optional<Bytes> find_superseded_position_mutations(const StateTable& table,
                                                         const DedupWindow& window,
                                                         Hash128 expected_hash) {
-  struct Candidate {
-    // The source has the superseded position if the batch age changed at or after this one.
-    Position min_change_position;
-    Hash128 hash_difference;
-    Bytes mutation;
-  };
   std::vector<Candidate> candidates;
   const Position floor_at_change = window.get_floor({});
   table.visit_segments([&](ByteView mutations) {
@@ -68,7 +90,8 @@ std::optional<Bytes> find_superseded_position_mutations(const StateTable& table,
   Hash128 hash = table.get_hash();
   Bytes mutations;
   for (auto next = candidates.begin(); hash != expected_hash; ++next) {
-    if (next == candidates.end()) return std::nullopt;
+    if (next == candidates.end())
+      return find_subset_mutations(candidates, table.get_hash(), expected_hash);
     hash = hash + next->hash_difference;
     mutations += next->mutation;
   }

@@ -18,6 +18,9 @@ struct TransferRequest {
   Position last_held_position = kMaxPosition;  // Likewise.
   // The checkpoint is of another log. Its files are downloaded, but not installed.
   bool only_stages_files = false;
+  // Of the state that those files replace. An entry of a later epoch follows all that the new log
+  // has kept of that state, so a checkpoint with one suffices whatever its index.
+  uint64_t replaced_epoch = 0;
 };
 
 // Chooses the checkpoint for each round of a transfer. It stays with one source while that keeps

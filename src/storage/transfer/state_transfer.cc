@@ -36,15 +36,11 @@ Status check_disk_space(CheckpointStore& store, uint64_t missing_bytes, uint64_t
       ENOSPC};
 }
 
-// The discard that follows needs space for the history and the abandoned writes.
-Status check_staging_space(CheckpointStore& store, const DownloadPlan& plan,
-                           uint64_t margin_bytes) {
+// Unlike a transfer that cannot be given up, it takes no space unless all of its files fit.
+Status check_staging_space(CheckpointStore& store, const DownloadPlan& plan) {
   uint64_t missing_bytes = 0;
   for (const StagedFile& file : plan.missing_files) missing_bytes += file.digest.size;
-  const Result<DiskSpace> space = store.get_file_system().get_space(store.get_directory());
-  if (!space || space->available_bytes >= missing_bytes + margin_bytes) return {};
-  return make_system_error(ENOSPC, "staging {} bytes would leave less than {} bytes", missing_bytes,
-                           margin_bytes);
+  return check_disk_space(store, missing_bytes, /*min_free_bytes=*/UINT64_MAX);
 }
 
 }  // namespace
@@ -98,7 +94,7 @@ void StateTransfer::cancel() {
 }
 
 bool StateTransfer::remove_staged_files() {
-  if (is_active() || has_busy_worker()) return false;
+  if ((is_active() && !progress_.has_staging_ended) || has_busy_worker()) return false;
   workers_.front().runner->submit(
       [this] { std::ignore = cidrel::remove_staged_files(environment_); }, {});
   return true;
@@ -147,7 +143,9 @@ void StateTransfer::handle_round_error(const Error& error) {
   }
   progress_.last_error = error.message;
   if (error.error_number == kForeignPrefixError) fatal_status_ = error;
-  if (error.error_number == ENOSPC) progress_.has_staging_ended = request_->only_stages_files;
+  // Beside a single source, the state that the discard gives up is the only other copy.
+  if (error.error_number == ENOSPC && request_->only_stages_files && request_->sources.size() > 1)
+    progress_.has_staging_ended = true;
   // A full local disk is no reason to change the source, which would discard the staged files.
   if (plan_ && error.error_number != ENOSPC) {
     workers_.front().runner->submit([this] { selector_.record_failure(); }, {});
@@ -173,7 +171,7 @@ void StateTransfer::start_round() {
   submit(
       workers_.front(),
       [this, request = *request_, downloaded_index = downloaded_index_,
-       staging_margin_bytes = 4 * min_free_bytes_, local_position = history_.get_last_position(),
+       local_position = history_.get_last_position(),
        unverified_position = is_prefix_compared_
                                  ? Position{}
                                  : history_.get_last_position()]() -> Result<DownloadPlan> {
@@ -182,8 +180,7 @@ void StateTransfer::start_round() {
           CIDREL_ASSIGN_OR_RETURN(DownloadPlan plan,
                                   plan_download(environment_, choice.source,
                                                 std::move(choice.manifest), request.damaged_names));
-          CIDREL_RETURN_IF_ERROR(
-              check_staging_space(environment_.store, plan, staging_margin_bytes));
+          CIDREL_RETURN_IF_ERROR(check_staging_space(environment_.store, plan));
           return plan;
         }
         if (choice.source >= kFirstSlotIndex) {
@@ -200,6 +197,8 @@ void StateTransfer::start_round() {
         CIDREL_RETURN_IF_ERROR(compare_history_prefix(
             history_, std::min(unverified_position, choice.manifest.summary.position),
             choice.manifest.branches, environment_.peers, sources));
+        if (local_position == Position())
+          CIDREL_RETURN_IF_ERROR(history_.record_source_trim(choice.source));
         keep_local_inherited_ranges(history_, local_position, choice.manifest);
         return plan_download(environment_, choice.source, std::move(choice.manifest),
                              request.damaged_names);
@@ -340,7 +339,11 @@ void StateTransfer::finish_round(MonotonicTime now) {
   // A round covers the log of its predecessor's duration several times faster than a replay would.
   const Duration round_time = now - round_start_time_;
   const bool is_shrinking = round_time < std::exchange(last_round_time_, round_time) / 2;
-  if (downloaded_index_ < request_->minimum_index ||
+  // Under load, the minimum index of a staging request rises before any checkpoint reaches it.
+  const bool has_later_epoch =
+      request_->only_stages_files &&
+      get_epoch(plan_->manifest->summary.point.key.view) > request_->replaced_epoch;
+  if ((downloaded_index_ < request_->minimum_index && !has_later_epoch) ||
       (is_shrinking && round_time > environment_.options.max_last_round_time)) {
     CIDREL_PROBE("transfer.round_repeated");
     abandon_round();

@@ -1,6 +1,7 @@
 // The operator's acceptance of a loss.
 
 #include "history/segment/segment_catalog.h"
+#include "simulation/scenarios/abandoned_writes.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -236,6 +237,47 @@ TEST_P(LossScenario, DamagedCheckpointIsNotReplacedBeforeItsDiscard) {
   replica.delay_storage_queue(ReplicaHost::kEvents, 2s);
   wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
   wait_for_convergence();
+}
+
+TEST_P(LossScenario, AbandonedWritesTakeTheSpaceOfTheStagedCheckpoint) {
+  options_.replica.storage.disk_reserve_bytes = 1;
+  abandon_credits(400);
+  commit_credits(1, "new", 1500);
+  ReplicaHost& replica = get_replica(0);
+  replica.start();
+  wait_until("the download", [&] {
+    return replica.get_node()->get_application().describe_transfer().starts_with("fetching");
+  });
+  // The download ends before the replica begins to save its writes, which take about 45 KiB.
+  replica.delay_storage_queue(ReplicaHost::kEvents, 1s);
+  world_.run_for(500ms);
+  ASSERT_EQ(read_abandoned_files(replica), "");
+  replica.get_disk().set_capacity(replica.get_disk().get_used_bytes() + (16 << 10));
+  wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
+  EXPECT_THAT(read_abandoned_files(replica), testing::HasSubstr(R"({"position":410,)"));
+}
+
+TEST_P(LossScenario, AbandonedWritesAfterADamagedLogRecordAreSaved) {
+  options_.replica.history.segment_bytes = 2048;
+  options_.replica.history.always_compress = true;
+  options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
+  abandon_credits(200);
+  ReplicaHost& replica = get_replica(0);
+  replica.get_disk().restart();
+  const std::string request_id = "credit-25";
+  for (const std::string& path : replica.get_disk().list_files()) {
+    const size_t offset = replica.get_disk().get_content(path).find(request_id);
+    if (path.starts_with("/data/wal/") && offset != std::string::npos)
+      replica.flip_bit(path, 8 * offset);
+  }
+  replica.start();
+  wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
+  const std::string writes = read_abandoned_files(replica);
+  EXPECT_THAT(writes, testing::HasSubstr("omitted_indexes"));
+  // Only an orphan has the first of these, and only the write-ahead log has the second.
+  EXPECT_THAT(writes, testing::HasSubstr(fmt::format(R"("{}")", request_id)));
+  EXPECT_THAT(writes,
+              testing::ContainsRegex(R"("index":[0-9]+,"command":\["LEDGER.CREDIT","credit-209")"));
 }
 
 TEST_P(LossScenario, CrashDuringADiscardReportsNoDamage) {

@@ -65,6 +65,18 @@ TEST_F(BackupTest, RestoreKeepsTheStateTheRequestIdsAndTheLog) {
   }
 }
 
+TEST_F(BackupTest, VerifyExplainsAHistoryThatIsYetToBeCopied) {
+  commit_writes();
+  ASSERT_TRUE(restore_source(back_up_storage()));
+  for (const std::string& path : file_system.list_files()) {
+    if (!path.starts_with("/restored/history/") || !path.ends_with(".segment")) continue;
+    ASSERT_TRUE(file_system.remove_file(path));
+  }
+  const Result<VerificationReport> report = verify_directory("/restored");
+  ASSERT_FALSE(report);
+  EXPECT_NE(report.get_error().message.find("had yet to copy"), std::string::npos);
+}
+
 TEST_F(BackupTest, RestoreRefusesOtherArgumentsOfACommandThatTheLogLacks) {
   struct ChangedLedger final : Ledger {
     std::vector<CommandSpec> list_commands() const override {

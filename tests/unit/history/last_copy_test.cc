@@ -570,6 +570,14 @@ class LearnerCopyTest : public LastCopyTest {
   }
 };
 
+TEST_F(LearnerCopyTest, RepairResetsTheLostCount) {
+  ASSERT_TRUE(open_without_history(0, 20));
+  const History& history = *replicas[0].history;
+  ASSERT_TRUE(wait_until([&] { return history.get_lost_count() == 20; }));
+  ASSERT_TRUE(open_replica(1) && commit_through(1, 20) && wait_for_repair(0));
+  EXPECT_TRUE(wait_until([&] { return history.get_lost_count() == 0; }));
+}
+
 TEST_F(LearnerCopyTest, DivergedLearnerSuppliesNoEntry) {
   ASSERT_TRUE(open_replica(1) && commit_through(1, 1000, /*log_id=*/1));
   ASSERT_TRUE(open_without_history(0, 1000));
@@ -689,6 +697,19 @@ TEST_F(UnlimitedLearnerTest, TrimOutlastsTheRemovalOfItsVoterAndARestart) {
     ASSERT_TRUE(wait_for_repair(index));
     expect_trimmed_before(index, {1}, first_position);
   }
+}
+
+TEST_F(UnlimitedLearnerTest, GapThatThePeersHaveTrimmedIsNoLoss) {
+  replicas[0].peer_list->set_other_members(0);
+  ASSERT_TRUE(open_replica(0) && commit_through(0, 100));
+  History& history = *replicas[0].history;
+  history.skip_to({2000});
+  history.set_checkpoint_hash(compute_request_hash(2000));
+  ASSERT_TRUE(wait_until([&] { return history.is_lost({101}); }));
+  const Result<HistoryPage> page = history.read({.from = {101}, .max_count = 1, .can_wait = false});
+  ASSERT_FALSE(page);
+  // A proxy then answers TRIMMED, as the peers do.
+  EXPECT_EQ(page.get_error().error_number, ENOENT);
 }
 
 TEST_F(UnlimitedLearnerTest, StateTransferDoesNotEndTheWaitForALearner) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/types/batch_group.h"
 #include "unit/storage/storage_harness.h"
@@ -208,6 +209,18 @@ TEST_F(ChangedProgramTest, ExecutionHashOverridesAFalseDeclaration) {
   restart_with(changed_ledger_);
   ASSERT_EQ(commit_debit(), std::nullopt);
   EXPECT_THAT(fatal_status.get_error().message, testing::HasSubstr("gets other replies"));
+}
+
+// An expected failure: see journal/bugs/false_declaration_changes_writes.md.
+TEST_F(ChangedProgramTest, KnownIssueFalseDeclarationChangesAWriteWithoutAnExecutionHash) {
+  Bytes results;
+  ASSERT_TRUE(storage->execute({{1}, order_key, log_hash},
+                               build_payload(commands, {"LEDGER.DEBIT id account 5"}), &results));
+  const Lines original_replies = format_results(commands, results);
+  declare_compatible_programs();
+  restart_with(changed_ledger_);
+  const Lines replies = commit_debit().value_or(original_replies);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies, original_replies), "1 ok");
 }
 
 TEST_F(ChangedProgramTest, BatchOfVersion4ExecutesUnderEveryProgram) {

@@ -222,5 +222,24 @@ TEST_F(RequestHashChainTest, EveryPositionHasTheExecutorsHash) {
   }
 }
 
+TEST(TrimmedSourceTest, TrimIsStoredBeforeTheTransferredCheckpoint) {
+  ExchangeCluster cluster;
+  cluster.get_peer(1).options.history.retention_bytes = 1;
+  ASSERT_TRUE(cluster.get_peer(1).open_storage());
+  for (int round = 0; round < 3; ++round) {
+    cluster.extend_log(200);
+    cluster.checkpoint_peers();
+  }
+  cluster.run_for(2s);
+  const Position oldest_position = cluster.get_peer(1).storage->get_history().get_oldest_position();
+  ASSERT_GT(oldest_position, Position{1});
+  cluster.local.storage->limit_history_gap(kMaxPosition, /*is_log_empty=*/true, kMaxPosition);
+  ASSERT_TRUE(cluster.transfer_state(20s, {1}));
+  cluster.is_history_served = false;
+  cluster.local.file_system.lose_power();
+  ASSERT_TRUE(cluster.local.open_storage());
+  EXPECT_EQ(cluster.local.storage->get_history().get_oldest_position(), oldest_position);
+}
+
 }  // namespace
 }  // namespace cidrel::testing_support

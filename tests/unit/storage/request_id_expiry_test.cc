@@ -125,14 +125,26 @@ TEST_F(RequestIdExpiryTest, CheckpointOfAnEarlierReleaseIsRebuiltRightAfterAChan
   rebuild_state();
 }
 
-// An expected failure: see journal/bugs/rebuild_fails_for_checkpoint_of_earlier_release.md.
-TEST_F(RequestIdExpiryTest, KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge) {
+TEST_F(RequestIdExpiryTest, CheckpointWithFewReusedIdsIsRebuiltAfterTwoChangesOfTheBatchAge) {
   restart_with_retention({10, 5});
   commit_credits(50);
   commit_legacy_hold(30);
   restart_with_retention({10, 1000});
   commit_credits(50);
   commit_legacy_hold(40);
+  restart_with_retention({10, 5});
+  rebuild_state();
+}
+
+// An expected failure: see journal/bugs/rebuild_fails_for_checkpoint_of_earlier_release.md.
+TEST_F(RequestIdExpiryTest, KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge) {
+  restart_with_retention({10, 5});
+  commit_credits(80);
+  for (int number = 1; number < 30; ++number) commit_legacy_hold(number);
+  commit_legacy_hold(60);
+  restart_with_retention({10, 1000});
+  commit_credits(50);
+  commit_legacy_hold(112);
   restart_with_retention({10, 5});
   write_checkpoint();
   ASSERT_NO_FATAL_FAILURE(restart_with_damaged_state(get_manifest()));
@@ -181,6 +193,20 @@ TEST_F(RequestIdExpiryTest, KnownIssueCheckpointIsNotRebuiltWithoutTheRecordOfAC
   ASSERT_NO_FATAL_FAILURE(rebuild_state());
   ASSERT_NO_FATAL_FAILURE(restart_without_window_record(get_manifest()));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(storage->describe_damage(), ""), "the manifest's hash");
+}
+
+// An expected failure: see journal/bugs/trimmed_history_rebuilds_no_state.md.
+TEST_F(RequestIdExpiryTest, KnownIssueStateIsNotRebuiltFromATrimmedHistory) {
+  options.history.retention_bytes = 1;
+  ASSERT_TRUE(open_storage());
+  for (int round = 0; round < 3; ++round) {
+    commit_credits(50);
+    write_checkpoint();
+  }
+  run_for(1s);
+  ASSERT_GT(storage->get_history().get_oldest_position(), Position{1});
+  ASSERT_NO_FATAL_FAILURE(restart_with_damaged_state(get_manifest()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(storage->describe_damage(), ""), "position 1 is trimmed");
 }
 
 TEST_F(RequestIdExpiryTest, ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuild) {

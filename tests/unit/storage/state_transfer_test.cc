@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/types/quorum.h"
 #include "unit/storage/exchange_cluster.h"
 
 namespace cidrel::testing_support {
@@ -237,18 +238,56 @@ TEST_F(StateTransferTest, CheckpointThatDoesNotFitLeavesHalfOfTheReserve) {
   EXPECT_TRUE(transfer_state());
 }
 
-TEST_F(StateTransferTest, ReplacementIsNotStagedUnlessItLeavesTwoReserves) {
-  const uint64_t checkpoint_bytes = get_checkpoint_bytes(1);
-  local.options.storage.disk_reserve_bytes = checkpoint_bytes;
-  ASSERT_TRUE(local.open_storage());
-  const uint64_t used_bytes = local.file_system.get_used_bytes();
-  local.file_system.set_capacity(used_bytes + checkpoint_bytes * 5 / 2);
-  run_for(50ms);
-  local.storage->stage_replacement(LogIndex{1}, {1});
-  local.storage->prepare_discard();
-  run_for(1s);
-  EXPECT_TRUE(local.storage->prepare_discard());
-  EXPECT_LT(local.file_system.get_used_bytes(), used_bytes + checkpoint_bytes / 2);
+class ReplacementTest : public StateTransferTest {
+ protected:
+  // The reserve and `free_percent` are relative to the size of the checkpoint.
+  void limit_free_space(uint64_t free_percent) {
+    local.options.storage.disk_reserve_bytes = get_checkpoint_bytes(1);
+    ASSERT_TRUE(local.open_storage());
+    local.file_system.set_capacity(local.file_system.get_used_bytes() +
+                                   get_checkpoint_bytes(1) * free_percent / 100);
+    run_for(50ms);
+  }
+  bool prepare_discard(const std::vector<ReplicaIndex>& sources, LogIndex minimum_index = {1}) {
+    local.storage->stage_replacement(minimum_index, sources);
+    for (int step = 0; step < 20; ++step) {
+      local.storage->prepare_discard();
+      run_for(50ms);
+    }
+    return local.storage->prepare_discard();
+  }
+};
+
+TEST_F(ReplacementTest, IsStagedWithinTheReserves) {
+  limit_free_space(250);
+  EXPECT_TRUE(prepare_discard({1, 2}));
+  EXPECT_GE(sent_bytes[1] + sent_bytes[2], get_checkpoint_bytes(1));
+}
+
+TEST_F(ReplacementTest, ThatDoesNotFitIsSkippedOnlyBesideTwoSources) {
+  limit_free_space(50);
+  EXPECT_FALSE(prepare_discard({1}));
+  EXPECT_TRUE(prepare_discard({1, 2}));
+  EXPECT_TRUE(list_staged_files().empty());
+}
+
+// Under load, the requested index stays ahead of every checkpoint.
+TEST_F(ReplacementTest, WithAnEntryOfALaterEpochSuffices) {
+  EXPECT_FALSE(prepare_discard({1}, LogIndex{1000}));
+  get_peer(1).order_key.view = View{uint64_t{1} << kEpochShift};
+  get_peer(1).commit_line("LOG.APPEND later-epoch x");
+  EXPECT_TRUE(prepare_discard({1}, LogIndex{1000}));
+}
+
+TEST_F(ReplacementTest, YieldsItsSpaceOnlyBesideTwoSources) {
+  limit_free_space(250);
+  ASSERT_TRUE(prepare_discard({1}));
+  local.storage->request_staging_space();
+  ASSERT_TRUE(prepare_discard({1}));
+  EXPECT_FALSE(list_staged_files().empty());
+  local.storage->request_staging_space();
+  EXPECT_TRUE(prepare_discard({1, 2}));
+  EXPECT_TRUE(list_staged_files().empty());
 }
 
 TEST_F(StateTransferTest, RemovesStagedFilesOnceLogReplayHasOvertakenIt) {
