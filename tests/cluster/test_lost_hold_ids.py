@@ -4,7 +4,7 @@ import pytest
 
 from harness import run_cidrel, wait_until
 from resp_client import RespClient, assert_error
-from test_salvage import SMALL_CHECKPOINTS, damage_runs, restore_without_ids
+from test_salvage import SMALL_CHECKPOINTS, flip_bit, restore_without_ids
 
 pytestmark = pytest.mark.release_only
 
@@ -29,13 +29,20 @@ def trim_history(cluster, position):
         wait_until(append_and_check_trimming)
 
 
+def damage_records(cluster):
+    """A run of under 8 KiB begins with its key prefixes, whose damage alone loses no request ID."""
+    for path in cluster.get_data_directory("replica-0").glob("checkpoint/dedup-*"):
+        size = path.stat().st_size
+        flip_bit(path, min(size // 2, 4000) if size > 1000 else 20)
+
+
 def lose_request_ids(start_cluster, cluster):
     """Returns the restored cluster."""
     cluster.stop()
     cluster.start("--set=log.retention_bytes=1")
     trim_history(cluster, len(HOLDS) + 1)
     cluster.stop()
-    damage_runs(cluster, "replica-0")
+    damage_records(cluster)
     return restore_without_ids(start_cluster, cluster, "replica-0")
 
 
