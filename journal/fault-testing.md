@@ -237,7 +237,7 @@ was a violation of safety.
 | Seeds | Failure | Cause | Outcome |
 |---|---|---|---|
 | 1646, 18374 | No commit, and no healthy replica names `confirm-disk` | A rebooted peer that received heartbeats but could not register counted as a further log | Fixed: only links in both directions count. 1646 then passed; 18374 has the same symptoms |
-| 3361, 14094, and 451 of 6541fbda | No commit for 20 s | Every reachable copy of a history entry is damaged. The transfer that the majority needs waits 4 s for each call to a partitioned peer, again and again | Open. Whether it ends later was not tested, and two scenarios with one partitioned peer did not reproduce it |
+| 3361, 14094, and 451 of 6541fbda | No commit for 20 s | Every reachable copy of a history entry is damaged. The transfer that the majority needs waits 4 s for each call to a partitioned peer, again and again | That cause was a wrong guess. The real one is [fixed](bugs/gap_voter_never_skipped_later_damage.md) |
 | 3710 | The proxies never find the voters | A removed founder was restarted without end at generation 0. A proxy that hears any replica of its own generation looks for no other | Open, with an expected failure. The simulated operator no longer restarts a removed member |
 | 4987 | The new epoch does not begin | The simulator's own. It waited for a history gap to count as lost while a replica was absent | It repeats no `accept-loss` from such a source |
 | 6631 | 120 s of CPU time | A long run | It passes after 170 s |
@@ -246,8 +246,7 @@ was a violation of safety.
 
 Seeds or scenarios caught all 77 seeded bugs on 6541fbda. `complete-before-catching-up` still applied but no longer
 compiled, which the check in CI cannot see. With the method renamed it survived 450 seeds; it now also persists the
-disk state, and seed 82 catches it. Seed 451 seemed to catch two seeded bugs, but fails without them too. So a full
-run of `scripts/mutations`, which first requires 2,000 passing seeds, needs `CIDREL_SEED_COUNT=400`.
+disk state, and seed 82 catches it. Seed 451 seemed to catch two seeded bugs, but failed without them too.
 
 ## Thirty minutes at 300,000/s
 

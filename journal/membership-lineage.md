@@ -26,5 +26,5 @@ The decisions are in `ReplicaMembershipSelector` and `ProxyMembershipSelector`, 
 
 - A cut-off region serves until its first discovery after the reconnection, within about a second. If it has no address of
   that log, see [outdated members](outdated-members.md).
-- A renewal and a log that has kept its majority both serve, under different IDs. A new proxy takes the renewal.
+- A renewal serves under its own ID until it [reaches the log that has kept its majority](bugs/restored_learners_serve_beside_voters.md).
 - A node of release 0.4.0 still adopts by the old rule, and may pass a wrong generation on.

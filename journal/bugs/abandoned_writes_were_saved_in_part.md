@@ -1,6 +1,6 @@
 # A returning replica saved only a part of its abandoned writes
 
-- **Found by:** an independent tester (a model), twice. The checkpoint case was found by reading, and shown in the simulator.
+- **Found by:** an independent tester (a model), twice, with `gap_entries_are_not_saved` and `slow_load_discards_abandoned_writes`. The checkpoint case was found by reading, and shown in the simulator.
 - **Symptom:** After an `accept-loss`, old voters whose execution was blocked for 500 ms saved 0 of 20 acknowledged writes. A replica
   dropped the entries after its gap without a file. One that heard no leader fetched a checkpoint over its old state, and exited.
 - **Cause:** The saver copied the history and the uncommitted entries. A replica also holds committed entries that it has not
