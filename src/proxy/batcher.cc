@@ -252,7 +252,6 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
   const bool is_segment = begin_segment(connection);
   // A retry can make execution skip the segments behind it, which then commit again.
   const bool accepts_dependents = is_segment && header_.kind == BatchKind::kNormal &&
-                                  !connection.stream.needs_new_id() &&
                                   !(flow_.is_overloaded() && flow_.has_retries());
   bool has_capacity = true;
   const uint64_t first_sequence = queue.front().stream_sequence;
@@ -303,7 +302,10 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
   // Two updates, so that a connection that stays ready moves behind the others.
   connection.stream.accepts_dependents = false;
   update_readiness(connection);
-  connection.stream.accepts_dependents = accepts_dependents;
+  // A new ID waits until the stream is idle, which the remaining resubmissions do not postpone.
+  const bool has_resubmission = !queue.empty() && queue.front().was_requeued;
+  connection.stream.accepts_dependents =
+      accepts_dependents && (has_resubmission || !connection.stream.needs_new_id());
   update_readiness(connection);
   return has_capacity;
 }

@@ -59,6 +59,31 @@ TEST_P(PipeliningScenario, CommandOnASharedConnectionTakesOneCommit) {
             360);
 }
 
+// The retries are answered first, so each read is resubmitted in a segment of its own.
+TEST_P(PipeliningScenario, OldRetriesBetweenReadsTakeFewCommits) {
+  constexpr int kRetryCount = 100;
+  options_.replica.dedup = {.table_record_count = 256, .resident_position_count = 256};
+  start_cluster_and_connect();
+  const auto encode_credit = [](int number) {
+    return check::encode_command({"LEDGER.CREDIT", fmt::format("old-{}", number), "other", "1"});
+  };
+  const auto send_pipelined = [&](Bytes command) -> const Attempt& {
+    return cluster_->send_command(cluster_->get_proxy(0), *connection_, std::move(command));
+  };
+  for (int number = 1; number <= 1500; ++number) {
+    const Attempt& attempt = send_pipelined(encode_credit(number));
+    if (number % 50 == 0) wait_for_reply(attempt);
+  }
+  const MonotonicTime start_time = world_.get_time();
+  for (int number = 1; number <= kRetryCount; ++number) {
+    send_pipelined(encode_credit(number));
+    attempts_.push_back(&send_pipelined(check::encode_command({"LEDGER.BALANCE", "other"})));
+  }
+  EXPECT_EQ(parse_reply(wait_for_reply(*attempts_.back())).balance, 1500);
+  EXPECT_GT(count_probe_hits("state.retry_answered_out_of_order"), 0);
+  EXPECT_LT((world_.get_time() - start_time) / kRoundTrip, kRetryCount / 2);
+}
+
 TEST_P(PipeliningScenario, LostBatchesKeepTheOrderAndCauseNoError) {
   start_cluster_and_connect();
   get_network().add_rule({.types = kMessageTypes<Submit>, .probability = 0.2});
