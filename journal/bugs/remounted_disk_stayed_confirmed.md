@@ -7,6 +7,7 @@
   superblock, and allocates the numbers cyclically. A different number counts as a reboot. A bind mount and a mount namespace share
   the superblock.
 - **Rejected:** The mount ID, which changes with every namespace. The device's `diskseq`, which misses a device that stays attached.
-- **Limits:** It needs ext4, XFS or F2FS, and `/sys`. Only ext4 was run. The first start after an upgrade has no recorded number.
+- **Limits:** It needs ext4, XFS, Btrfs or F2FS, and `/sys`. Only ext4 and Btrfs were run. The first start after an upgrade has no recorded number.
+- **Wrong guess:** That Btrfs shows no remount. A second reader (a model) pointed to `/sys/fs/btrfs/FSID`, and the test failed on Btrfs until that was read.
 - **Cost:** After an unmount, a bare majority waits as after a reboot.
 - **Test:** `test_remount_makes_a_disk_unconfirmed_but_a_new_namespace_does_not`.

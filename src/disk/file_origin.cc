@@ -1,12 +1,17 @@
 #include "disk/file_origin.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
+#include <linux/btrfs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 
 #include <filesystem>
+#include <span>
 
+#include "os/descriptor.h"
 #include "os/text_file.h"
 
 namespace cidrel {
@@ -27,6 +32,18 @@ std::string read_device_serial(uint32_t major_number, uint32_t minor_number) {
     }
   }
   return {};
+}
+
+// Returns an empty string unless `path` is on Btrfs, whose files have no block device's number.
+std::string find_btrfs_directory(const std::string& path) {
+  const Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  btrfs_ioctl_fs_info_args info{};
+  if (::ioctl(descriptor.get(), BTRFS_IOC_FS_INFO, &info) != 0) return {};
+  const auto join_bytes = [&](size_t offset, size_t count) {
+    return fmt::join(std::span(info.fsid).subspan(offset, count), "");
+  };
+  return fmt::format("/sys/fs/btrfs/{:02x}-{:02x}-{:02x}-{:02x}-{:02x}", join_bytes(0, 4),
+                     join_bytes(4, 2), join_bytes(6, 2), join_bytes(8, 2), join_bytes(10, 6));
 }
 
 }  // namespace
@@ -54,6 +71,7 @@ Result<FileOrigin> read_posix_file_origin(const std::string& path) {
 // number. A mount ID would also change with the mount namespace.
 uint64_t read_posix_mount_instance(const std::string& path) {
   struct stat status{};
+  if (::stat(find_btrfs_directory(path).c_str(), &status) == 0) return status.st_ino;
   if (::stat(path.c_str(), &status) != 0) return 0;
   std::error_code error;
   const std::filesystem::path device = std::filesystem::read_symlink(

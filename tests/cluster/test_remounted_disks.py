@@ -1,5 +1,7 @@
 """A file system that was unmounted may have run elsewhere, and been rolled back."""
 
+import errno
+import os
 import shutil
 
 import pytest
@@ -13,8 +15,20 @@ pytestmark = pytest.mark.release_only
 REPLICA = "replica-0"
 
 
-@pytest.mark.skipif(not shutil.which("mkfs.ext4"), reason="needs e2fsprogs")
-def test_remount_makes_a_disk_unconfirmed_but_a_new_namespace_does_not(tmp_path):
+def is_device_unused(device):
+    try:
+        os.close(os.open(device, os.O_RDONLY | os.O_EXCL))
+    except OSError as error:
+        if error.errno != errno.EBUSY:
+            raise
+        return False
+    return True
+
+
+@pytest.mark.parametrize("file_system", ["ext4", "btrfs"])
+def test_remount_makes_a_disk_unconfirmed_but_a_new_namespace_does_not(tmp_path, file_system):
+    if not shutil.which(f"mkfs.{file_system}"):
+        pytest.skip(f"needs mkfs.{file_system}")
     image_path = tmp_path / "disk.img"
     cluster = Cluster(tmp_path / "cluster", BASE_PORT)
     directory = cluster.get_data_directory(REPLICA)
@@ -41,14 +55,14 @@ def test_remount_makes_a_disk_unconfirmed_but_a_new_namespace_does_not(tmp_path)
         cluster.kill_nodes(REPLICA)
         run_command("umount", directory)
         # The namespace of the killed process may still hold the file system.
-        wait_until(lambda: run_command("e2fsck", "-p", device, check=False).returncode < 4)
+        wait_until(lambda: is_device_unused(device))
         run_command("mount", device, directory)
         relabel_directory(directory)  # That must not make it a copy.
         assert restart_replica() == "unconfirmed"
 
     def attach_and_check():
         run_command("truncate", "--size=1G", image_path)
-        run_command("mkfs.ext4", "-q", image_path)
+        run_command(f"mkfs.{file_system}", "-q", image_path)
         result = run_command("losetup", "--find", "--show", image_path, check=False)
         if result.returncode != 0:
             pytest.skip(f"needs a loop device: {result.stderr}")
