@@ -35,6 +35,8 @@ inline constexpr std::string_view kRareProbes[] = {
     "history.archive_forked",
     "protocol.discovered_successor_joined",
     "protocol.rolled_back_result_dropped",
+    "transfer.file_resumed",         // StateTransferTest requires it.
+    "protocol.replay_inconsistent",  // LossScenario requires it.
 };
 
 inline bool is_probe_exempt(std::string_view name, uint64_t seed_count) {

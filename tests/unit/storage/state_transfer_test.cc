@@ -141,7 +141,9 @@ TEST_F(StateTransferTest, ResumesAfterRestart) {
   while (sent_bytes[1] < get_checkpoint_bytes(1) * 3 / 4) ASSERT_FALSE(transfer_state(1ms));
   local.file_system.crash_process();
   ASSERT_TRUE(local.open_storage());
+  const uint64_t resumed_count = get_hit_count("transfer.file_resumed");
   ASSERT_TRUE(transfer_state());
+  EXPECT_GT(get_hit_count("transfer.file_resumed"), resumed_count);
   EXPECT_LT(sent_bytes[1], get_checkpoint_bytes(1) + 3 * 12'288);
   expect_correct_state();
 }
