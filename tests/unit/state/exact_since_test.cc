@@ -81,6 +81,23 @@ TEST_F(ExactSinceTest, KnownIssueSinceFarAfterAnExpiredUseCancelsTheId) {
                           "41 cancelled");
 }
 
+// See journal/bugs/forgotten_cancels_take_a_commit_each.md.
+TEST_F(ExactSinceTest, KnownIssueForgottenCancelSkipsTheRestOfItsPipeline) {
+  set_retention(3, 100);
+  append_entries(10);
+  BatchBuilder builder({.has_exact_since = true});
+  builder.begin_segment({.stream_id = 1});
+  for (const char* line : {"REQUEST.CANCEL first SINCE 0", "REQUEST.CANCEL second SINCE 0"}) {
+    builder.add_command(*commands.find_command("REQUEST.CANCEL"), *encode_line(commands, line));
+    builder.mark_deferrable();
+  }
+  builder.end_segment();
+  const Lines replies = execute_payload(
+      std::make_shared<const Bytes>(builder.finish({.known_position = get_tail()})));
+  EXPECT_EQ(replies.at(0), "FORGOTTEN");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies.at(1), "FORGOTTEN"), "skipped");
+}
+
 TEST_F(ExactSinceTest, FirstBatchBoundsAnUnknownLossOfIds) {
   executor.set_id_loss_position(kUnknownIdLossPosition);
   append_entries(2);
