@@ -11,4 +11,5 @@
   follower's earlier copies showed that only the paused former leader had none.
 - **Gain:** In 60 seeds of that scenario, the lowest count of replies rose from 2,764 to 3,840, where over 3,000 are expected. The
   tenth percentile rose from 3,889 to 4,228, and the median stayed.
-- **Tests:** `FollowersKeepABatchThatTheLeaderHasLost` and `KeepsAnOvertakenBatchWhileItsProxyMayResendIt`.
+- **Tests:** `FollowersKeepABatchThatTheLeaderHasLost`, in which the followers fetched four copies without the fix, and
+  `KeepsAnOvertakenBatchWhileItsProxyMayResendIt`.
