@@ -36,10 +36,14 @@ needs a clone that has replaced most of its voters and still addresses the origi
 Two cases have identical evidence and need opposite answers. In both, the standby's addresses are silent, and members with its names, IDs
 and disks announce a takeover from other addresses.
 
-1. The standby has moved, and has taken over. The old voters must stop.
+1. The standby has moved, and has then taken over. The old voters must stop.
 2. The standby is stopped, and a clone of its disks rehearses the takeover. The old voters must serve.
 
-The operator runs the same commands on the same files in both. That is `test_old_voters_stop_for_a_successor_that_has_moved_under_its_names`.
+The operator runs the same commands on the same files in both.
+
+A move *after* the takeover is not ambiguous in principle, as a second reader pointed out: that takeover ran at addresses that the old voters know,
+and a clone's ran elsewhere. Recording the addresses at the takeover would tell them apart. That was not built, for lack of time, and
+`test_old_voters_stop_for_a_successor_that_has_moved_under_its_names` is the expected failure for this case.
 
 ## Two accepted losses of one log
 

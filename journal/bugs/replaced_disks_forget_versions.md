@@ -13,3 +13,6 @@
   `test_directories_without_a_membership_take_the_versions_from_the_log` and
   `ProxySuppliesOnlyTheVersionsThatAReplacedDiskMayLack`.
 - **Rejected:** Assuming version 2 without the file. It would finalize the upgrade of a cluster of release 0.3.0.
+- **Still open:** Two cases have identical evidence: directories without the file, and with only commands of version 1. Release 0.4.0 has replaced
+  every disk of a cluster that it founded, which should get version 2. Or it has replaced every disk of one that 0.3.0 founded, which must keep
+  version 1 until the operator finalizes. Empty disks cannot tell either. `test_versions_survive_without_a_file_a_command_or_a_proxy` is the expected failure.

@@ -91,16 +91,40 @@ bool holds_entries(const nlohmann::json& status) {
          status.value("protocol_state", "") != "diverged";
 }
 
+// Whether the replica with `status` has only a restored state, with whose writes the checkpoint of
+// `successor` begins.
+bool has_restored_writes(AdminClient& client, const NodeConfig& successor,
+                         const nlohmann::json& status) {
+  constexpr Duration kScanTimeout = 1min;
+  if (status.value("last_index", uint64_t{0}) != 1 || !status.contains("restored_writes"))
+    return false;
+  const nlohmann::json& writes = status.at("restored_writes");
+  const Result<Bytes> hash = client.get_rpc_client().call(
+      successor.address, "get_request_hash", encode_values(writes.value("position", uint64_t{0})),
+      kScanTimeout);
+  return hash && decode_value<Hash128>(*hash) == Hash128{.low = writes.value("low", uint64_t{0}),
+                                                         .high = writes.value("high", uint64_t{0})};
+}
+
 // A replica that has lost its write-ahead log has no log_id, so plan_loss_acceptance() cannot tell
 // which log its checkpoint comes from.
-Status check_stored_logs_are_related(const std::vector<nlohmann::json>& statuses) {
+Status check_stored_logs_are_related(AdminClient& client, const Config& config,
+                                     const std::vector<nlohmann::json>& statuses) {
+  const auto continues_restored_state = [&](const nlohmann::json& successor,
+                                            const nlohmann::json& status) {
+    return successor.value("last_index", uint64_t{0}) > 1 &&
+           has_restored_writes(client, config.replicas[&successor - statuses.data()], status);
+  };
   for (const nlohmann::json& damaged : statuses) {
     if (!holds_entries(damaged) || !damaged.contains("stored_log")) continue;
     const LogLineage stored = parse_stored_lineage(damaged);
     for (const nlohmann::json& other : statuses) {
       if (!holds_entries(other)) continue;
       const LogLineage lineage = parse_stored_lineage(other);
-      if (continues_stored_log(stored, other) || continues_stored_log(lineage, damaged)) continue;
+      if (continues_stored_log(stored, other) || continues_stored_log(lineage, damaged) ||
+          continues_restored_state(damaged, other) || continues_restored_state(other, damaged)) {
+        continue;
+      }
       return make_error(
           "{} holds a checkpoint of log_id {:?}, and {} the unrelated log_id {:?}; move away the "
           "data directories of the log to give up",
@@ -162,7 +186,7 @@ Result<LossPlan> compute_plan(AdminClient& client, const Config& config,
                           plan_loss_acceptance(statuses, generate_random_integer(), read_log_hash));
   const std::vector<nlohmann::json> node_statuses = fetch_node_statuses(client, config.replicas);
   CIDREL_RETURN_IF_ERROR(check_upgraded_logs_agree(node_statuses));
-  CIDREL_RETURN_IF_ERROR(check_stored_logs_are_related(node_statuses));
+  CIDREL_RETURN_IF_ERROR(check_stored_logs_are_related(client, config, node_statuses));
   add_replaced_stored_logs(node_statuses, plan.lineage);
   return plan;
 }

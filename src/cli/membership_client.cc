@@ -153,7 +153,8 @@ Status MembershipClient::prepare_voters(const Membership& next, bool allows_abse
 
 Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
                                           size_t max_absent_count,
-                                          const std::vector<std::string>& removed_names) const {
+                                          const std::vector<std::string>& removed_names,
+                                          bool awaits_minority) const {
   const MonotonicTime start_time = read_monotonic_time();
   MonotonicTime progress_time = start_time;
   MonotonicTime report_time = start_time + 1s;
@@ -190,8 +191,8 @@ Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
     }
     if (waits.empty()) return {};
     if (std::exchange(previous_progress, progress) != progress) progress_time = now;
-    if (now > progress_time + kMemberStallTimeout && !lacks_history &&
-        absences.size() + waits.size() <= max_absent_count) {
+    if (now > (awaits_minority ? progress_time : start_time) + kMemberStallTimeout &&
+        !lacks_history && absences.size() + waits.size() <= max_absent_count) {
       fmt::print(stderr, "going on without {}\n", fmt::join(waits, "; "));
       return {};
     }
@@ -252,7 +253,10 @@ Status MembershipClient::commit_change(Membership next, bool allows_absent_voter
   const size_t max_absent_count =
       allows_absent_voters || keeps_voters ? voters.size() - (next.voters.size() / 2 + 1) : 0;
   CIDREL_RETURN_IF_ERROR(propose_until_committed(next, voters));
-  if (const Status status = wait_until_ready(voters, max_absent_count); !status) {
+  // A lagging voter may progress for good without becoming ready.
+  if (const Status status =
+          wait_until_ready(voters, max_absent_count, {}, /*awaits_minority=*/false);
+      !status) {
     return make_error("the change has committed as generation {}, but not all voters serve: {}",
                       next.get_generation(), status.get_error().message);
   }

@@ -38,10 +38,12 @@ class MembershipClient {
 
  private:
   MembershipClient() = default;
-  // Waits for as long as `members` make progress.
+  // Waits for as long as `members` make progress. Without `awaits_minority`, that does not apply to
+  // the last `max_absent_count`.
   // It also waits while one of `members` lacks entries that one of `removed_names` may have.
   Status wait_until_ready(const std::vector<Member>& members, size_t max_absent_count,
-                          const std::vector<std::string>& removed_names = {}) const;
+                          const std::vector<std::string>& removed_names = {},
+                          bool awaits_minority = true) const;
   // Takes the file's addresses, unless a member answers only at its present one.
   void update_addresses(Membership& membership) const;
   // Returns the voters of `next` that have answered.

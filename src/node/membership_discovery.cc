@@ -54,8 +54,10 @@ Bytes encode_discovery_answer(const MembershipReport& report) {
 
 std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const Config& config,
                                                        Duration timeout,
-                                                       const ReplicaFilter& filter) {
+                                                       const ReplicaFilter& filter,
+                                                       std::vector<std::string>* loading_names) {
   std::vector<std::optional<MembershipReport>> answers(config.replicas.size());
+  std::vector<uint8_t> is_loading(answers.size());
   std::vector<std::jthread> threads;
   threads.reserve(answers.size());
   for (size_t index = 0; index < answers.size(); ++index) {
@@ -64,15 +66,27 @@ std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const 
       const Result<Bytes> answer =
           client.call(config.replicas[index].address, kMembershipMethod, kReportRequest, timeout);
       if (answer) answers[index] = decode_answer(*answer);
+      // A process that waits for `cidrel member add` is busy too.
+      is_loading[index] = !answer && answer.get_error().error_number == EBUSY &&
+                          answer.get_error().message.find("is starting") != std::string::npos;
     });
   }
   threads.clear();
+  for (size_t index = 0; loading_names != nullptr && index < answers.size(); ++index) {
+    if (is_loading[index]) loading_names->push_back(config.replicas[index].name);
+  }
 
   std::vector<MembershipReport> reports;
   for (std::optional<MembershipReport>& answer : answers) {
     if (answer) reports.push_back(*std::move(answer));
   }
-  if (!std::ranges::all_of(reports, has_unproven_seal)) drop_unproven_reports(reports);
+  // An empty founder only repeats its file.
+  const auto is_evidence = [](const MembershipReport& report) {
+    return !has_unproven_seal(report) &&
+           (report.membership.get_generation() > 0 || report.log.lineage.id != LogId{} ||
+            lacks_reported_log(report));
+  };
+  if (std::ranges::any_of(reports, is_evidence)) drop_unproven_reports(reports);
   drop_guessed_founders(config, reports);
   return reports;
 }

@@ -30,9 +30,10 @@ using ReplicaFilter = std::function<bool(const std::string& name)>;
 // Returns the answers of the replicas of `config`. Generation 0 may be a guess from a wrong file,
 // so it counts only if `config` begins with its voters, and if it serves or no answer has other
 // ones. Answers with an unproven seal are returned only if there is no other, for a takeover.
-std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const Config& config,
-                                                       Duration timeout = kDiscoveryTimeout,
-                                                       const ReplicaFilter& filter = {});
+// `loading_names` gets the replicas that run, but cannot answer yet.
+std::vector<MembershipReport> fetch_membership_reports(
+    RpcClient& client, const Config& config, Duration timeout = kDiscoveryTimeout,
+    const ReplicaFilter& filter = {}, std::vector<std::string>* loading_names = nullptr);
 // A running or starting node must not adopt those.
 void drop_unproven_reports(std::vector<MembershipReport>& reports);
 // Returns the one of those answers that choose_current_report() prefers.

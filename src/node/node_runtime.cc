@@ -32,6 +32,7 @@
 #include "node/replica_directory.h"
 #include "os/entropy.h"
 #include "os/threads.h"
+#include "protocol/membership/membership_relation.h"
 
 namespace cidrel {
 namespace {
@@ -340,14 +341,20 @@ class NodeRuntime::Implementation {
           RpcClient client(key_ring);
           client.limit_packet_size(transport_->get_probed_size());
           const FaultPlan plan = fault_injector_->copy_plan();
+          std::vector<std::string> loading_names;
           *reports = fetch_membership_reports(
-              client, collect_discovery_tables(), kDiscoveryTimeout, [&](const std::string& peer) {
+              client, collect_discovery_tables(), kDiscoveryTimeout,
+              [&](const std::string& peer) {
                 // The file's other replicas may have succeeded the silent members.
                 return peer != node_.name &&
                        (members.empty() || !membership.find_member(peer) ||
                         std::ranges::count(members, peer, &Member::name) > 0) &&
                        permits_call(plan, node_.name, peer, kDiscoveryTimeout);
-              });
+              },
+              &loading_names);
+          // An unfinished takeover waits for them. A report without a view says no more than that.
+          if (kind_ != NodeKind::kReplica || !is_provisional(membership)) return;
+          for (const std::string& name : loading_names) reports->push_back({membership, {name}});
         },
         [this, reports, own_report = std::move(request.own_report)] {
           discovery_timer_.finish_discovery(read_monotonic_time());

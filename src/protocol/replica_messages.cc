@@ -350,12 +350,18 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
     }
     context_.outbox.send(PeerId{replica}, heartbeat);
   });
-  if (const ReplicaMask awaited_peers = find_awaited_shutdown_peers()) [[unlikely]]
+  if (const ReplicaMask awaited_peers = find_awaited_shutdown_peers();
+      awaited_peers != 0 || (registration_ && context_.metadata.has_shutdown_record()))
+      [[unlikely]] {
     context_.outbox.multicast(destinations, ShutdownWait{awaited_peers});
+  }
 }
 
-void Replica::handle_from_replica(ReplicaIndex source, const ShutdownWait&) {
-  inputs_.peers[source].shutdown_wait_time = context_.now.monotonic;
+void Replica::handle_from_replica(ReplicaIndex source, const ShutdownWait& wait) {
+  // An empty mask only says that the sender has a ShutdownRecord. Its time counts for a
+  // Registration, but is too old for the status, which reports waits within kPeerTimeout.
+  inputs_.peers[source].shutdown_wait_time =
+      context_.now.monotonic - (wait.awaited_peers == 0 ? kPeerTimeout : Duration{});
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const Sync& sync) {

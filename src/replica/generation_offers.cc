@@ -73,16 +73,23 @@ void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) 
   LocalMember own = replica_->describe_member(membership_);
   own.has_unproven_seal = has_unproven_seal();
   offer_ = selector_.evaluate_discovery(poll_time_, own, reports);
+  const View next_view = make_first_view(membership_.epoch, membership_.get_generation() + 1);
+  // Its number shows that the member knew no generation after this one. It is undone only once
+  // this log serves.
+  const auto is_unfinished_takeover = [&](const MembershipReport& report) {
+    return is_provisional(report.membership) && report.membership.first_view == next_view &&
+           !(report.log.lineage.is_established && get_epoch(report.log.view) > membership_.epoch);
+  };
   // A member with an empty disk, or without its file, has its Membership from this voter. Release
   // 0.4.0 reports no log that would show this.
   const auto vouches_for_generation = [&](const Member& learner) {
     return std::ranges::any_of(reports, [&](const MembershipReport& report) {
-      return report.log.name == learner.name && is_in_generation(report) &&
-             report.log.lineage.id != LogId{};
+      return report.log.name == learner.name && report.log.lineage.id != LogId{} &&
+             (is_in_generation(report) || is_unfinished_takeover(report));
     });
   };
   const auto has_later_view = [&](const MembershipReport& report) {
-    return report.log.view >= make_first_view(membership_.epoch, membership_.get_generation() + 1);
+    return report.log.view >= next_view && !is_unfinished_takeover(report);
   };
   // Any one learner and this voter are a majority of three, whose change the others may have
   // missed.
@@ -114,14 +121,20 @@ void GenerationManager::review_unfinished_takeover(std::span<const MembershipRep
       is_established |= log.lineage.is_established || report.membership.epoch > membership_.epoch;
     } else if (const Member* member = membership_.find_member(log.name);
                member && std::ranges::count(membership_.previous_voters, member->slot) > 0 &&
-               !report.membership.is_same_generation(membership_) &&
-               lineage.replaces_log(log.lineage.id)) {
+               !report.membership.is_same_generation(membership_) && log.lineage.id != LogId{}) {
       predecessor_time_ = std::min(previous_time, poll_time_);
     }
   }
-  const bool is_predecessor_serving = std::ranges::any_of(
-      lineage.replaced_ids, [&](LogId id) { return is_log_served(reports, id); });
-  if (is_predecessor_serving) predecessor_time_ = poll_time_;
+  // The replaced log may have been renewed. A stalled replica reports no log, and one that loads
+  // its disk no view.
+  const auto may_serve_other_log = [&](const MembershipReport& report) {
+    if (!report.membership.is_same_generation(membership_))
+      return report.log.is_serving || lacks_reported_log(report);
+    const Member* member = membership_.find_member(report.log.name);
+    return member != nullptr && report.log.view == View{} &&
+           std::ranges::count(membership_.previous_voters, member->slot) > 0;
+  };
+  if (std::ranges::any_of(reports, may_serve_other_log)) predecessor_time_ = poll_time_;
   const bool awaits_predecessor =
       predecessor_time_ != kNever && poll_time_ < predecessor_time_ + kPredecessorTimeout;
   if (is_established || (2 * acceptor_count > membership_.voters.size() && !awaits_predecessor))

@@ -26,6 +26,7 @@
 #include "replica/replica_config.h"
 #include "replica/replica_status_json.h"
 #include "replica/storage_status_source.h"
+#include "storage/checkpoint/write_digest.h"
 
 namespace cidrel {
 namespace {
@@ -42,6 +43,21 @@ LossPlan parse_loss_plan(const json& request) {
   return {.view = View{request.at("view").get<uint64_t>()},
           .lineage = parse_lineage_fields(request),
           .incarnations = {request.value("incarnations", PerReplica<uint32_t>{})}};
+}
+
+// On a thread of the RPC server. Fails unless the checkpoint has the record of each later write.
+Result<Bytes> get_request_hash(const CheckpointStore& store, ByteView request) {
+  const std::optional<Position> position = decode_value<Position>(request);
+  if (!position) return make_error("the request of {} bytes is malformed", request.size());
+  if (*position == Position()) return encode_values(Hash128());
+  const CheckpointPin manifest = store.pin_published();
+  std::vector<Hash128> hashes;
+  if (manifest && manifest->summary.position >= *position) {
+    const HashPoint anchor{manifest->summary.position, manifest->summary.request_hash};
+    CIDREL_ASSIGN_OR_RETURN(hashes, derive_request_hashes(store, {*position, *position}, anchor));
+  }
+  if (hashes.empty()) return make_error("the checkpoint has no hash at position {}", *position);
+  return encode_values(hashes.front());
 }
 
 class ReplicaService final : public NodeService {
@@ -69,6 +85,10 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::drop_shutdown_record, this));
     runtime.register_admin_method("get_log_hash",
                                   std::bind_front(&ReplicaService::get_log_hash, this));
+    runtime.get_rpc_registry().register_method(
+        "get_request_hash",
+        std::bind_front(get_request_hash,
+                        std::cref(node.get_application().get_checkpoint_store())));
     runtime.register_admin_method("read_gap_page",
                                   std::bind_front(&ReplicaService::read_gap_page, this));
     runtime.register_admin_method("stage_gap_page",
@@ -201,8 +221,13 @@ class ReplicaService final : public NodeService {
                    : derive_lineage(runtime_.get_config().cluster_id, get_epoch(manifest->view));
       // A restore names no log either, but the hash of its first entry is the log's origin_hash.
       const LogPoint restored_point{.index = {1}, .hash = manifest->compute_origin_hash()};
-      if (manifest->log_id == 0 && manifest->summary.point == restored_point)
+      if (manifest->log_id == 0 && manifest->summary.point == restored_point) {
         status["restored_origin"] = format_log_id({restored_point.hash.low});
+        const StateSummary& summary = manifest->summary;
+        status["restored_writes"] = {{"position", summary.position.value},
+                                     {"low", summary.request_hash.low},
+                                     {"high", summary.request_hash.high}};
+      }
     }
     if (stored.id != LogId{}) add_lineage_fields(stored, status["stored_log"]);
   }

@@ -89,8 +89,9 @@ def test_voters_that_a_later_generation_contradicts_resume_only_under_a_new_log_
     log_id = cluster.get_node_status(LEARNER)["log_id"]
     commit_after_snapshot(cluster)
     cluster.run_with_directory("add-replica")
-    cluster.wait_until_ready()
-    cluster.kill_nodes(LEARNER, "replica-4")
+    wait_until(lambda: cluster.get_node_status(LEARNER)["generation"] == 2)
+    cluster.stop_node(LEARNER)
+    cluster.kill_nodes("replica-4")
     seal_index = max(cluster.get_node_status(name)["commit_point"] for name in VOTERS)
     roll_back_voters(cluster)
     for number in range(seal_index):

@@ -11,7 +11,6 @@ import test_log_identity
 from harness import run_cidrel, wait_until
 from test_archive import RETENTION_OPTIONS, append_entries, check_log, wait_for_trim
 from test_backup import SMALL_CLUSTER, copy_key, create_restore_target, restore_replicas
-from test_known_deployment_issues import KnownIssue
 from test_release_data import extract_release
 
 
@@ -339,7 +338,6 @@ def test_accept_loss_accepts_a_restored_checkpoint_of_its_own_log(start_cluster,
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="no file records the log's origin_hash")
 def test_accept_loss_relates_a_restored_checkpoint_to_a_later_one(start_cluster, tmp_path):
     source = start_cluster(*SMALL_CLUSTER)
     append_until_checkpoint(source, "old")
@@ -367,14 +365,9 @@ def test_accept_loss_relates_a_restored_checkpoint_to_a_later_one(start_cluster,
     for name in cluster.list_node_names():
         cluster.start_node(name)
         cluster.get_node_status(name)
-    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
-    if "the unrelated log_id" in result.stderr:
-        test_log_identity.replace_disks(cluster, "replica-1")
-        cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    cluster.run_with_config("accept-loss", "--confirm-data-loss")
     cluster.wait_until_ready()
     assert cluster.connect_client().execute_command("REQUEST.GET", "new")[0] == position
-    if result.returncode != 0:
-        raise KnownIssue(result.stderr)
 
 
 @pytest.mark.release_only

@@ -10,6 +10,7 @@ import redis
 
 from harness import is_process_running, wait_until
 from reboots import power_off_replicas
+from test_known_deployment_issues import KnownIssue
 from test_membership import drop_tables, list_names, set_voters, start_with_learners
 from test_restore_sources import FREQUENT_CHECKPOINTS, send_credits
 from test_salvage import flip_bit
@@ -98,6 +99,18 @@ def test_directories_without_a_membership_take_the_versions_from_the_log(start_c
         remove_stored_versions(cluster, name)
     cluster.start()
     assert cluster.connect_client().execute_command(*EXPIRING_HOLD) == reply
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals an unfinalized upgrade")
+def test_versions_survive_without_a_file_a_command_or_a_proxy(start_cluster):
+    cluster = start_with_learners(start_cluster, 0)
+    versions = read_versions(cluster)
+    cluster.stop()
+    for name in list_names(0, 1, 2):
+        remove_stored_versions(cluster, name)
+    cluster.start()
+    if read_versions(cluster) != versions:
+        raise KnownIssue(f"the versions {versions} have become {read_versions(cluster)}")
 
 
 def test_versions_outlast_the_damage_of_every_membership(start_cluster):

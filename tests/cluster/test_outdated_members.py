@@ -122,6 +122,10 @@ def test_copy_of_a_sole_voter_resumes_beside_its_learners(start_cluster):
     snapshot.rename(cluster.get_data_directory("replica-0"))
     cluster.start_node("replica-0")
     cluster.wait_until_ready("replica-0")
+    cluster.stop_node("proxy-0")
+    cluster.start_node("proxy-0")
+    cluster.wait_until_ready("proxy-0")
+    assert cluster.connect_client().execute_command("REQUEST.GET", "kept")[0] == 1
 
 
 def test_format_refuses_while_a_proxy_reaches_the_grown_cluster(start_cluster):
@@ -213,7 +217,7 @@ def test_removed_old_voters_stop_without_any_address_of_their_successor(start_cl
         cluster.config_path.write_text(text)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals a clone of a stopped standby")
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="no takeover records its addresses")
 def test_old_voters_stop_for_a_successor_that_has_moved_under_its_names(start_cluster):
     cluster = start_founders(start_cluster, 3, 3)
     cluster.wait_until_ready()

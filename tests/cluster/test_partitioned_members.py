@@ -3,7 +3,9 @@
 import pytest
 
 from harness import wait_until
+from test_member_discovery import remove_members
 from test_membership import set_voters, start_with_learners
+from traffic import RetryingTraffic
 
 pytestmark = pytest.mark.release_only
 
@@ -25,6 +27,16 @@ def test_learner_is_removed_beside_a_partitioned_voter(start_cluster):
     isolate_member(cluster, "replica-2", "replica-0,replica-1,replica-3")
     cluster.run_with_config("member", "remove", "replica-3", "--allow-absent")
     assert cluster.get_node_status("replica-0")["learners"] == []
+
+
+def test_learner_is_added_beside_a_voter_that_lags_for_good(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    remove_members(cluster, ["replica-3"])
+    with RetryingTraffic(cluster, thread_count=1):
+        cluster.inject_fault("network", "all", "replica-2", "--delay-us", 1_500_000)
+        wait_until(lambda: not cluster.get_node_status("replica-2")["ready"])
+        cluster.run_with_config("member", "add", "replica-3", timeout=60)
+    assert cluster.get_node_status("replica-0")["learners"] == ["replica-3"]
 
 
 def test_new_voters_must_reach_a_majority_of_the_previous_ones(start_cluster):

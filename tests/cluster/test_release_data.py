@@ -6,6 +6,7 @@ last of which are only in its write-ahead log. The oldest entries are only in th
 """
 
 import itertools
+import os
 import shutil
 import tarfile
 from pathlib import Path
@@ -16,6 +17,7 @@ import redis
 from harness import run_cidrel, wait_until
 from kill_injection import run_replica_until_call
 from test_backup import MEMO, copy_key, credit_account, restore_replicas
+from test_known_deployment_issues import KnownIssue
 
 
 def create_empty_cluster(start_cluster, release_directory, *options):
@@ -236,3 +238,17 @@ def test_replica_serves_its_own_copies_of_an_earlier_releases_entries(start_clus
     for name in ("replica-1", "replica-2"):
         assert "to 1200" in run_cidrel("verify", cluster.get_data_directory(name)).stdout
     assert (cluster.get_data_directory("replica-1") / "identity.segments").exists()
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals a copy without file times")
+def test_directory_that_0_1_0_has_recovered_after_the_last_write_is_no_copy(old_cluster):
+    directory = old_cluster.get_data_directory("replica-0")
+    original = directory.rename(directory.with_name("original"))
+    # A recovery creates every file after the last entry.
+    shutil.copytree(original, directory, copy_function=shutil.copy)
+    recovery_time = (original / "state-machine").stat().st_mtime + 3600
+    os.utime(directory / "state-machine", (recovery_time, recovery_time))
+    old_cluster.start()
+    if "directory_copied" in old_cluster.read_log("replica-0"):
+        raise KnownIssue("replica-0 counts as a copy")

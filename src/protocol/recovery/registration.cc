@@ -69,9 +69,9 @@ void Registration::register_incarnation(bool is_confirmed_by_operator) {
   MetadataStore& metadata = context_.metadata;
   const std::optional<View> view = round_.find_recorded_view();
   // A rollback must not let the replica take an incarnation again under which it has voted.
-  // A peer that awaits the peers of its ShutdownRecord records the new one only after that wait.
+  // A peer with a ShutdownRecord records the new one only once it has cleared that record.
   const ReplicaMask waiting_peers = context_.peers.select([&](const Peer& peer) {
-    return peer.shutdown_wait_time > context_.now.monotonic - kPeerTimeout;
+    return peer.shutdown_wait_time > context_.now.monotonic - 2 * kPeerTimeout;
   });
   uint32_t peer_count = round_.count_replies();
   for_each_replica(round_.has_new_incarnation() ? waiting_peers : 0,

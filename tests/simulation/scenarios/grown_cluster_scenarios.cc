@@ -1,5 +1,6 @@
 // A cluster that has grown from one voter.
 
+#include "protocol/membership/membership_change.h"
 #include "simulation/scenarios/membership_scenario.h"
 
 namespace cidrel::simulation {
@@ -36,6 +37,25 @@ TEST_P(GrownClusterScenario, RolledBackFounderLeavesItsOldLogAtTheFirstContact) 
     EXPECT_EQ(call_command(proxy_index, {"LEDGER.BALANCE", "alice"}).balance, 10);
   if (get_replica(0).get_status().state == ReplicaState::kDiverged) get_replica(0).wipe_disk();
   cluster_->set_forked_replicas(0);
+}
+
+TEST_P(GrownClusterScenario, RebootedSoleVoterResumesBesideAnUnfinishedTakeover) {
+  verifies_history_ = false;
+  start_with_learners(3, /*founder_count=*/1);
+  const Membership current = cluster_->get_membership();
+  const Membership forced =
+      *plan_forced_voters(current, {"r1", "r2", "r3"}, current.get_generation() + 1, 1);
+  const LossPlan plan{
+      .view = Quorums(3).get_next_view_of(0, make_first_view(1, forced.get_generation())),
+      .lineage = {.id = make_log_id(1), .replaced_ids = {get_replica(0).get_status().lineage.id}}};
+  cluster_->mark_log_unrelated(plan.lineage.id);
+  get_replica(0).lose_power();
+  ASSERT_TRUE(get_replica(1).force_membership(forced, plan));
+  cluster_->set_membership(current);
+  get_replica(0).start();
+  EXPECT_EQ(call_command(0, {"LEDGER.CREDIT", "last", "account", "1"}).balance, 4);
+  wait_until("replica 1 to have the last credit",
+             [&] { return get_replica(1).get_status().commit_position == Position{4}; });
 }
 
 }  // namespace

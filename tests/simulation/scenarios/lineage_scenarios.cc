@@ -701,6 +701,24 @@ TEST_P(FailedTakeoverScenario, AcceptorsWaitForPreviousVotersThatStartWithThem) 
   expect_undone_takeover();
 }
 
+TEST_P(FailedTakeoverScenario, AcceptorsWaitBesideAVoterOfTheRenewedLog) {
+  resume_after_failed_takeover();
+  for (const HostIndex host : {0, 1, 2}) get_replica(host).stop_cleanly();
+  for (const HostIndex host : {0, 1, 2})
+    snapshots_[host] = get_replica(host).get_disk().copy_image();
+  snapshot_membership_ = cluster_->get_membership();
+  resume_from_snapshots();
+  for (const HostIndex host : {1, 2}) get_replica(host).crash();
+  world_.run_for(1s);
+  get_network().remove_all_rules();
+  world_.run_for(3s);
+  for (const HostIndex host : {3, 4})
+    EXPECT_FALSE(get_replica(host).get_status().lineage.is_established);
+  for (const HostIndex host : {3, 4}) get_replica(host).wipe_disk();
+  cluster_->start_all();
+  expect_undisturbed_voters(5);
+}
+
 TEST_P(FailedTakeoverScenario, AcceptorsFinishItWhileThePreviousVotersAreDown) {
   resume_after_failed_takeover();
   for (const HostIndex host : {0, 1, 2}) get_replica(host).crash();

@@ -252,6 +252,16 @@ TEST_P(PlannedRebootScenario, ConfirmationWaitsUntilARestartingPeerHasRecordedIt
   wait_for_disk_state(0, DiskState::kConfirmed);
 }
 
+TEST_P(PlannedRebootScenario, ConfirmationDoesNotWaitForAPeerThatReachesOneOfItsShutdownPeers) {
+  stop_third_replica();
+  crash_replicas({0});
+  reboot_replicas({2, 4});
+  world_.run_for(1s);
+  EXPECT_TRUE(get_replica(4).get_status().awaits_disk_confirmation);
+  ASSERT_TRUE(get_replica(4).confirm_disk());
+  wait_for_disk_state(4, DiskState::kConfirmed);
+}
+
 TEST_P(PlannedRebootScenario, ReplicaWithAFullDiskAndNoReserveStartsAfterItsReboot) {
   stop_third_replica();
   get_replica(2).delete_file("/data/membership.reserve");

@@ -1,5 +1,7 @@
 // An accepted loss in a cluster that has had one before.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -106,6 +108,34 @@ TEST_P(SecondLossScenario, SourceStopsFetchingTheCheckpointOfTheLogBefore) {
   EXPECT_THAT(get_replica(1).get_status().reason,
               testing::Not(testing::HasSubstr("is being fetched")));
   wait_for_convergence();
+}
+
+TEST_P(SecondLossScenario, KnownIssueEmptyReplicasWaitForTheCheckpointOfAFullSource) {
+  options_.replica_count = 3;
+  start_cluster();
+  commit_credits(0, "alice", 500);
+  wait_for_convergence();
+  world_.run_for(300ms);
+  // No checkpoint can use the space that a deletion frees.
+  const auto is_disk_full = std::make_shared<bool>(true);
+  get_replica(0).add_poll_observer([this, is_disk_full] {
+    if (*is_disk_full) get_replica(0).limit_free_space(0);
+  });
+  // Reads lengthen the log until entries after the checkpoint have left memory.
+  ReplicaNode& source = *get_replica(0).get_node();
+  const auto is_checkpoint_outdated = [&] {
+    return source.get_replica().get_log().get_base_index() >
+           source.get_application().get_checkpoint().point.index;
+  };
+  for (int count = 0; count < 2000 && !is_checkpoint_outdated(); ++count)
+    call_command(0, {"LEDGER.BALANCE", "alice"});
+  for (const ReplicaIndex index : {1, 2}) get_replica(index).wipe_disk();
+  cluster_->start_all();
+  world_.run_for(1s);
+  EXPECT_TRUE(cluster_->accept_loss());
+  world_.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_replica(1).is_normal()), "is_normal");
+  *is_disk_full = false;
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // The registration and confirmation of rebooted disks, and the waits that they cause.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/rebooted_disk_scenario.h"
 
 namespace cidrel::simulation {
@@ -483,6 +485,16 @@ TEST_P(UnconfirmedDiskScenario, RebootBesideTwoLostDisksNeedsTheOperator) {
   EXPECT_FALSE(get_replica(3).confirm_disk());
   ASSERT_TRUE(get_replica(2).confirm_disk());
   expect_resumption(write);
+}
+
+TEST_P(UnconfirmedDiskScenario, KnownIssueRebootBesideTwoLostDisksStopsCommits) {
+  start_cluster_with_credits();
+  for (const ReplicaIndex index : {3, 4}) get_replica(index).wipe_disk();
+  reboot_replicas({2, 3, 4});
+  const Attempt& write = send_command(2, {"LEDGER.CREDIT", "waiting", "carol", "1"});
+  world_.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write.is_finished), "is_finished");
+  ASSERT_TRUE(get_replica(2).confirm_disk());
 }
 
 TEST_P(UnconfirmedDiskScenario, RebootBesideTwoCopiesNeedsTheOperator) {

@@ -57,6 +57,12 @@ TEST_F(MembershipDiscoveryTest, CommandUsesAnUnprovenSealOnlyWithoutAnotherAnswe
   EXPECT_EQ(discover_generation(), 1U);
 }
 
+TEST_F(MembershipDiscoveryTest, CommandPrefersAnUnprovenSealToTheGuessOfAnEmptyFounder) {
+  start_replica(0, /*has_unproven_seal=*/false);
+  start_replica(2, /*has_unproven_seal=*/true);
+  EXPECT_EQ(discover_generation(), 2U);
+}
+
 TEST_F(MembershipDiscoveryTest, StartingNodeIgnoresAnUnprovenSeal) {
   start_replica(2, /*has_unproven_seal=*/true);
   EXPECT_TRUE(fetch_reports_at_start(config_, "replica-1")->empty());
