@@ -8,4 +8,5 @@
 - **Fix:** No margin is guessed. The history is copied first, and the checkpoint is staged whenever it fits. If it does not fit, or the
   abandoned writes then do not, the replica gives the staged files up, but only while two sources have the new log.
 - **Cost:** Beside a single source, a replica without room waits for the operator. The download no longer overlaps the history's copy.
-- **Tests:** `ReplacementTest`, which replaces the test of the margin, and `AbandonedWritesTakeTheSpaceOfTheStagedCheckpoint`. The former fails without the fix.
+- **Tests:** `ReplacementTest`, which replaces the test of the margin, and fails without the fix. The saver's request for the space has no test:
+  a scenario with a full disk passed without that request too, and was deleted.

@@ -111,11 +111,7 @@ class OpenHistory final : public History {
         download_(staging_, repair_, environment.runner_factory, options_) {
     if (!archive_ && options_.retention_bytes > 0 && !environment.peer_list.is_empty() &&
         options_.archive.abandoned_location.empty()) {
-      find_peer_archive_ =
-          std::bind_front(find_peer_archive, std::ref(environment.peers), environment.peer_list);
-      peer_archive_job_.emplace(environment.runner_factory, "archive-check",
-                                "history_archive_failed", options_.retry_interval,
-                                options_.retry_interval, TaskPriority::kBackground);
+      create_peer_archive_job(environment);
     }
     if (!archive_) return;
     const LogIdentitySource& get_log_identity = environment.get_log_identity;
@@ -147,6 +143,11 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(catalog_.load(/*is_strict=*/false));
     CIDREL_ASSIGN_OR_RETURN(const std::optional<ArchiveCopy> moved,
                             check_archive_change(environment, options_.archive, catalog_));
+    // An empty directory has no record of a move, but its peers may still use the old archive.
+    if (archive_ && catalog_.get_archive_location().empty() && !environment.peer_list.is_empty() &&
+        options_.archive.abandoned_location.empty()) {
+      create_peer_archive_job(environment);
+    }
     // truncate() records the new location, after which no start detects the move.
     if (archive_) {
       CIDREL_ASSIGN_OR_RETURN(copy_verifier_, ArchiveCopyVerifier::open(*archive_, catalog_, moved,
@@ -334,6 +335,7 @@ class OpenHistory final : public History {
       conversion_job_.start_step(
           [this](TaskRunner& /*runner*/) { return retention_.convert_segment(); });
     if (find_peer_archive_ && is_due(*peer_archive_job_)) start_peer_archive_check();
+    if (has_other_peer_archive_ && is_due(*peer_archive_job_)) start_copy_verification();
     if (is_due(scrub_job_)) {
       scrub_job_.start_step([this](TaskRunner& /*runner*/) { return scrub_next_segment(); });
     }
@@ -419,7 +421,12 @@ class OpenHistory final : public History {
     return repair_.list_possible_holders();
   }
   std::string describe_unverified_archive() const override {
+    if (has_other_peer_archive_)
+      return "keep the peers' archive: the replica has yet to verify its copy";
     return copy_verifier_ ? copy_verifier_->describe_progress() : "";
+  }
+  bool has_damaged_archive_copy() const override {
+    return copy_verifier_ && copy_verifier_->has_found_damage();
   }
   Position get_orphaned_position() const override { return orphans_.get_orphaned_position(); }
   // A proxy takes earlier positions for unreadable, and the archive may have any of them.
@@ -528,6 +535,37 @@ class OpenHistory final : public History {
     return *audit_job_;
   }
 
+  void create_peer_archive_job(const HistoryEnvironment& environment) {
+    find_peer_archive_ =
+        std::bind_front(find_peer_archive, std::ref(environment.peers), environment.peer_list);
+    peer_archive_job_.emplace(environment.runner_factory, "archive-check", "history_archive_failed",
+                              options_.retry_interval, options_.retry_interval,
+                              TaskPriority::kBackground);
+  }
+
+  // Once the backfill has ended, the catalog shows which entries only the archive has.
+  void start_copy_verification() {
+    const CatalogSummary summary = catalog_.get_summary();
+    if (get_last_position() == Position() || get_missing_count() > get_lost_count() ||
+        summary.archived_log_id.value_or(0) == 0) {
+      return;
+    }
+    const ArchiveCopy copy{archive_->get_location(),
+                           *summary.archived_log_id,
+                           {summary.dropped_position + 1, summary.first_position - 1}};
+    peer_archive_job_->start_step(
+        [this, copy](TaskRunner& /*runner*/) -> Result<bool> {
+          CIDREL_RETURN_IF_ERROR(ArchiveCopyVerifier::store_copy(catalog_, copy));
+          return false;
+        },
+        [this, copy](const Result<bool>& result) {
+          if (!result) return;
+          has_other_peer_archive_ = false;
+          copy_verifier_ = std::make_unique<ArchiveCopyVerifier>(*archive_, catalog_, copy,
+                                                                 options_, runner_factory_);
+        });
+  }
+
   void start_peer_archive_check() {
     const auto location = std::make_shared<std::optional<Bytes>>();
     peer_archive_job_->start_step(
@@ -538,6 +576,10 @@ class OpenHistory final : public History {
         [this, location](const Result<bool>& /*result*/) {
           if (*location) find_peer_archive_ = nullptr;
           if (location->value_or("").empty()) return;
+          if (archive_) {
+            has_other_peer_archive_ = !copy_verifier_ && **location != archive_->get_location();
+            return;
+          }
           status_ = make_error(
               "another replica archives to {}, but this one would trim without an archive; correct "
               "the configuration, or set log.abandoned_archive = {:?}",
@@ -745,6 +787,7 @@ class OpenHistory final : public History {
   // Used by the owner and the completions only.
   std::optional<Position> preserved_position_;  // The last one when prepare_discard() began.
   bool was_backfilling_ = false;
+  bool has_other_peer_archive_ = false;  // Until `copy_verifier_` exists.
   bool is_discard_prepared_ = false;
   std::vector<std::function<void()>> discard_callbacks_;
   std::shared_ptr<PendingSave> pending_save_;

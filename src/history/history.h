@@ -147,8 +147,9 @@ class History {
   virtual bool is_lost(Position position) const = 0;
   // Those of PeerList::list_other_members() that may have entries which every peer lacks.
   virtual std::vector<ReplicaIndex> list_possible_holders() const = 0;
-  // Empty unless the archive has moved, and its objects may be damaged. Thread-safe.
+  // Empty unless the archive has moved, and its objects may be damaged.
   virtual std::string describe_unverified_archive() const = 0;
+  virtual bool has_damaged_archive_copy() const = 0;
   // The last position of the segments that a start has set aside, beyond the checkpoint.
   virtual Position get_orphaned_position() const = 0;
   virtual void report_metrics(MetricSink& sink) const = 0;

@@ -57,6 +57,11 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
   // the missing entries.
   if (count_entries_to_copy(node_.get_history()) > 0) status["state"] = "recovering";
   add_history_fields(node_.get_history(), status);
+  if (const std::string progress = node_.get_history().describe_unverified_archive();
+      !progress.empty()) {
+    status["unverified_archive"] = progress;
+    if (status.value("reason", "").empty()) status["reason"] = progress;
+  }
   status["checkpoint_index"] = storage.get_checkpoint().point.index.value;
   status["digest_index"] = digest.index.value;
   status["digest"] = format_hash(digest.hash);
@@ -97,8 +102,9 @@ std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
     return fmt::format("the replica has yet to copy {} older log entries from its peers{}", count,
                        format_remaining_time(node_.get_history().estimate_backfill_time()));
   }
-  if (std::string progress = node_.get_history().describe_unverified_archive(); !progress.empty())
-    return progress;
+  // The verification itself takes as long as the store needs, and must delay no change of members.
+  if (node_.get_history().has_damaged_archive_copy())
+    return node_.get_history().describe_unverified_archive();
   // Otherwise a rolling restart could leave no replica that can execute.
   if (!node_.get_application().is_state_loaded()) {
     const std::string& progress = node_.get_application().describe_load();

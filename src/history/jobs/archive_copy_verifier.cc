@@ -14,19 +14,21 @@ constexpr size_t kObjectsPerStep = 16;
 // Each attempt downloads a damaged object again.
 constexpr int kRetryIntervalsAfterFailure = 4;
 
+std::string get_copy_path(const SegmentCatalog& catalog) {
+  return join_path(catalog.get_directory(), kArchiveCopyName);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ArchiveCopyVerifier>> ArchiveCopyVerifier::open(
     const HistoryArchive& archive, const SegmentCatalog& catalog,
     const std::optional<ArchiveCopy>& moved, const HistoryOptions& options,
     TaskRunnerFactory& runner_factory) {
-  FileSystem& file_system = catalog.get_file_system();
-  std::string path = join_path(catalog.get_directory(), kArchiveCopyName);
   std::optional<ArchiveCopy> copy = moved;
   if (moved) {
-    CIDREL_RETURN_IF_ERROR(
-        write_metadata_file(file_system, path, kCopyFormat, encode_values(*moved)));
-  } else if (const Result<Bytes> stored = read_metadata_file(file_system, path, kCopyFormat)) {
+    CIDREL_RETURN_IF_ERROR(store_copy(catalog, *moved));
+  } else if (const Result<Bytes> stored = read_metadata_file(catalog.get_file_system(),
+                                                             get_copy_path(catalog), kCopyFormat)) {
     copy = decode_value<ArchiveCopy>(*stored);
   } else if (const Error& error = stored.get_error(); is_resource_exhaustion(error)) {
     return error;
@@ -38,18 +40,23 @@ Result<std::unique_ptr<ArchiveCopyVerifier>> ArchiveCopyVerifier::open(
                        {summary.dropped_position + 1, summary.first_position - 1}};
   }
   if (!copy || copy->location != archive.get_location()) return nullptr;
-  return std::unique_ptr<ArchiveCopyVerifier>(new ArchiveCopyVerifier(
-      archive, file_system, std::move(path), *std::move(copy), options, runner_factory));
+  return std::make_unique<ArchiveCopyVerifier>(archive, catalog, *std::move(copy), options,
+                                               runner_factory);
 }
 
-ArchiveCopyVerifier::ArchiveCopyVerifier(const HistoryArchive& archive, FileSystem& file_system,
-                                         std::string path, ArchiveCopy copy,
+Status ArchiveCopyVerifier::store_copy(const SegmentCatalog& catalog, const ArchiveCopy& copy) {
+  return write_metadata_file(catalog.get_file_system(), get_copy_path(catalog), kCopyFormat,
+                             encode_values(copy));
+}
+
+ArchiveCopyVerifier::ArchiveCopyVerifier(const HistoryArchive& archive,
+                                         const SegmentCatalog& catalog, ArchiveCopy copy,
                                          const HistoryOptions& options,
                                          TaskRunnerFactory& runner_factory)
     : archive_(archive),
-      file_system_(file_system),
-      path_(std::move(path)),
+      catalog_(catalog),
       runner_factory_(runner_factory),
+      has_expiry_(options.archive.has_expiry),
       copy_(std::move(copy)),
       job_(runner_factory, "archive-copy", "history_archive_failed", options.retry_interval,
            kRetryIntervalsAfterFailure * options.retry_interval, TaskPriority::kArchive) {}
@@ -65,6 +72,7 @@ MonotonicTime ArchiveCopyVerifier::poll(MonotonicTime now) {
   job_.start_step(
       [this](TaskRunner& runner) -> Result<bool> {
         const Status status = run_step(runner);
+        if (status || status.get_error().error_number == EBADMSG) has_found_damage_ = !status;
         const std::scoped_lock lock(mutex_);
         failure_ = status ? "" : status.get_error().message;
         CIDREL_RETURN_IF_ERROR(status);
@@ -89,8 +97,8 @@ Status ArchiveCopyVerifier::run_step(TaskRunner& runner) {
   }
   // After a failure, the next start only verifies the objects again.
   std::ignore = copy.range.get_count() == 0
-                    ? file_system_.remove_file(path_)
-                    : write_metadata_file(file_system_, path_, kCopyFormat, encode_values(copy));
+                    ? catalog_.get_file_system().remove_file(get_copy_path(catalog_))
+                    : store_copy(catalog_, copy);
   const std::scoped_lock lock(mutex_);
   copy_ = std::move(copy);
   return {};
@@ -103,9 +111,22 @@ Result<Position> ArchiveCopyVerifier::verify_next_objects(const ArchiveCopy& cop
   if (undeclared.empty()) return copy.range.last + 1;
   const auto [first, last] = undeclared.front();
   CIDREL_ASSIGN_OR_RETURN(const auto listed, archive_.list_objects(forks, first, &runner));
-  // The start has found no gap, so these objects have expired since.
-  if (const Position next = get_first_position(listed).value_or(kMaxPosition); next > first)
-    return std::min(next, last + 1);
+  const auto make_damage_error = [&](const std::string& cause, Position damaged_last) {
+    return Error{
+        fmt::format(
+            "{}; copy that object again, or if the old archive has no intact one, run {}", cause,
+            format_declaration_command(ArchiveFork::create_declaration(
+                ForkKind::kAbsentRange, copy.log_id, {undeclared.front().first, damaged_last}))),
+        EBADMSG};
+  };
+  if (const Position next = get_first_position(listed).value_or(kMaxPosition); next > first) {
+    if (has_expiry_) {
+      CIDREL_ASSIGN_OR_RETURN(const Position end, archive_.find_expiry_end(forks, &runner));
+      if (end > first) return std::min(end, last + 1);
+    }
+    return make_damage_error(fmt::format("no object has position {}", first),
+                             std::min(next - 1, last));
+  }
 
   std::vector<ArchiveObject> objects;
   for (const ArchiveObject& object : listed) {
@@ -132,12 +153,14 @@ Result<Position> ArchiveCopyVerifier::verify_next_objects(const ArchiveCopy& cop
       next = objects[index].range.last + 1;
     }
   }
-  if (next > first || !damaged_index) return next;
-  return make_error(
-      "{}; copy that object again, or if the old archive's is damaged too, run {}",
-      statuses[*damaged_index].get_error().message,
-      format_declaration_command(ArchiveFork::create_declaration(
-          ForkKind::kAbsentRange, copy.log_id, {first, objects[*damaged_index].range.last})));
+  if (next == first && damaged_index) {
+    return make_damage_error(statuses[*damaged_index].get_error().message,
+                             objects[*damaged_index].range.last);
+  }
+  // An object that was deleted since the listing gives the same error as one in cold storage.
+  CIDREL_ASSIGN_OR_RETURN(const auto missing,
+                          archive_.find_missing_position(forks, {first, next - 1}, &runner));
+  return missing.value_or(next);
 }
 
 }  // namespace cidrel

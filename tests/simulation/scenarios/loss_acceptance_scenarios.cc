@@ -239,24 +239,6 @@ TEST_P(LossScenario, DamagedCheckpointIsNotReplacedBeforeItsDiscard) {
   wait_for_convergence();
 }
 
-TEST_P(LossScenario, AbandonedWritesTakeTheSpaceOfTheStagedCheckpoint) {
-  options_.replica.storage.disk_reserve_bytes = 1;
-  abandon_credits(400);
-  commit_credits(1, "new", 1500);
-  ReplicaHost& replica = get_replica(0);
-  replica.start();
-  wait_until("the download", [&] {
-    return replica.get_node()->get_application().describe_transfer().starts_with("fetching");
-  });
-  // The download ends before the replica begins to save its writes, which take about 45 KiB.
-  replica.delay_storage_queue(ReplicaHost::kEvents, 1s);
-  world_.run_for(500ms);
-  ASSERT_EQ(read_abandoned_files(replica), "");
-  replica.get_disk().set_capacity(replica.get_disk().get_used_bytes() + (16 << 10));
-  wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
-  EXPECT_THAT(read_abandoned_files(replica), testing::HasSubstr(R"({"position":410,)"));
-}
-
 TEST_P(LossScenario, AbandonedWritesAfterADamagedLogRecordAreSaved) {
   options_.replica.history.segment_bytes = 2048;
   options_.replica.history.always_compress = true;

@@ -423,6 +423,32 @@ TEST_F(DamagedCopyTest, ReplicaReportsTheObjectUntilItIsCopiedAgain) {
   EXPECT_EQ(get_report(), "");
 }
 
+TEST_F(DamagedCopyTest, DeletedObjectIsStillReported) {
+  ASSERT_TRUE(archive_disk.remove_file("/new/" + key_) &&
+              wait_for_report("no object has position"));
+  EXPECT_TRUE(replicas[0].history->has_damaged_archive_copy());
+  ASSERT_TRUE(archive_store->put_object(key_, content_, nullptr));
+  EXPECT_TRUE(wait_until([&] { return get_report().empty(); }));
+}
+
+TEST_F(DamagedCopyTest, OutageOfTheStoreIsNoDamage) {
+  ASSERT_TRUE(archive_store->put_object(key_, content_, nullptr) && open_replica(0));
+  archive_disk.crash_process();
+  run_for(100ms);
+  EXPECT_NE(get_report(), "");
+  EXPECT_FALSE(replicas[0].history->has_damaged_archive_copy());
+}
+
+TEST_F(DamagedCopyTest, EmptyReplicaVerifiesItWhileAPeerUsesTheOldArchive) {
+  const std::shared_ptr<ObjectStore> copy =
+      std::exchange(archive_store, create_directory_store(archive_disk, "/archive", "any"));
+  ASSERT_TRUE(open_replica(0));
+  archive_store = copy;
+  ASSERT_TRUE(open_replica(1));
+  transfer_state(1, 4000);
+  EXPECT_TRUE(wait_until([&] { return replicas[1].history->has_damaged_archive_copy(); }));
+}
+
 TEST_F(DamagedCopyTest, DeclarationEndsTheReport) {
   const PositionRange range = parse_object_range(key_);
   EXPECT_THAT(get_report(), HasSubstr(fmt::format("--absent {}-{}`", range.first, range.last)));
