@@ -125,8 +125,7 @@ Result<EntryTokens> EntryTokenFiles::issue_tokens(Random& random) {
 
 Status EntryTokenFiles::store_reboot_with_record() {
   has_rebooted_with_record_ = true;
-  const Status status =
-      write_using_reserve(*file_system_, directory_, kRebootFileName, kTokenFormat, {});
+  Status status = write_using_reserve(*file_system_, directory_, kRebootFileName, kTokenFormat, {});
   if (status || !is_resource_exhaustion(status.get_error())) return status;
   // An empty file takes no block, and need not outlast a power loss.
   CIDREL_RETURN_IF_ERROR(file_system_->open_file(join_path(directory_, kRebootFileName),
