@@ -702,6 +702,7 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(staging_.remove_staged_orphans(orphans_));
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
     if (is_complete) repair_.clear_gaps();
+    CIDREL_RETURN_IF_ERROR(catalog_.remove_finished_deferred_trim());
     Result<bool> has_repaired =
         is_complete ? false : repair_.run_step(backfill_end, durable_position, runner, orphans_);
     if (has_repaired && *has_repaired) return true;

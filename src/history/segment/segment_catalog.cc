@@ -723,6 +723,18 @@ DeferredTrim SegmentCatalog::get_deferred_trim() const {
   return trim.end > bounds_.first_position ? trim : DeferredTrim();
 }
 
+Status SegmentCatalog::remove_finished_deferred_trim() {
+  if (const std::scoped_lock lock(mutex_); deferred_trim_.end == Position()) return {};
+  const std::scoped_lock file_lock(bounds_file_mutex_);
+  if (get_deferred_trim().end != Position()) return {};
+  Status removed = file_system_.remove_file(join_path(directory_, kDeferredTrimName));
+  if (!removed && removed.get_error().error_number != ENOENT) return removed;
+  CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  const std::scoped_lock lock(mutex_);
+  deferred_trim_ = {};
+  return {};
+}
+
 Status SegmentCatalog::set_archived_position(Position position) {
   {
     const std::scoped_lock lock(mutex_);

@@ -190,6 +190,8 @@ class SegmentCatalog {
   Status set_deferred_trim(DeferredTrim trim);
   // Returns its part before the oldest segment. `end` is 0 if that is empty or trimmed.
   DeferredTrim get_deferred_trim() const;
+  // Deletes it once that part is empty, since it would hide a later loss of the oldest segments.
+  Status remove_finished_deferred_trim();
   // See SpareFilePool::take_path().
   std::string take_spare_path(uint64_t expected_bytes) {
     return spare_files_.take_path(expected_bytes);

@@ -699,6 +699,19 @@ TEST_F(UnlimitedLearnerTest, TrimOutlastsTheRemovalOfItsVoterAndARestart) {
   }
 }
 
+TEST_F(UnlimitedLearnerTest, TrimOfThePeersHidesNoLossOfTheCopiedEntries) {
+  ASSERT_TRUE(open_without_history(0, 2000));
+  run_for(200ms);
+  ASSERT_TRUE(open_replica(2) && commit_through(2, 2000) && wait_for_repair(0));
+  run_for(20ms);
+  stop_replica(0);
+  replicas[0].disk.restart();
+  ASSERT_TRUE(replicas[0].disk.remove_file(list_segments(replicas[0].disk).front()));
+  const auto directory = open_history_directory(replicas[0].disk, "/history", "cluster");
+  ASSERT_TRUE(directory);
+  EXPECT_FALSE(verify_history(*directory));
+}
+
 TEST_F(UnlimitedLearnerTest, GapThatThePeersHaveTrimmedIsNoLoss) {
   replicas[0].peer_list->set_other_members(0);
   ASSERT_TRUE(open_replica(0) && commit_through(0, 100));
