@@ -166,7 +166,7 @@ def test_two_members_that_missed_a_move_and_answer_each_other_rejoin(start_clust
         cluster.wait_until_ready(*stale_names)
 
 
-def replace_standby_after_takeover(start_cluster, removed_names):
+def replace_standby_after_takeover(start_cluster, removed_names, forgets_addresses=False):
     """Returns the cluster, and its whole file. The stored file lacks the present voters."""
     cluster = start_founders(start_cluster, 3, 3)
     cluster.wait_until_ready()
@@ -175,6 +175,10 @@ def replace_standby_after_takeover(start_cluster, removed_names):
     add_learners(cluster, len(NEW_VOTERS))
     set_voters(cluster, 6, 7, 8, options=["--allow-absent"])
     remove_members(cluster, STANDBY + removed_names, "--allow-absent")
+    # The members stop reporting to a removed member's address once a new member has taken it.
+    for name in removed_names if forgets_addresses else []:
+        cluster.run_with_config("member", "add", name)
+        remove_members(cluster, [name], "--allow-absent")
     cluster.stop_node("proxy-0")
     text = cluster.config_path.read_text()
     drop_tables(cluster, NEW_VOTERS)
@@ -200,7 +204,8 @@ def test_old_voters_stop_for_a_successor_whose_voters_they_do_not_know(start_clu
 
 
 def test_serving_old_voters_find_their_successor_in_their_present_file(start_cluster):
-    cluster, text = replace_standby_after_takeover(start_cluster, OLD_VOTERS)
+    cluster, text = replace_standby_after_takeover(start_cluster, OLD_VOTERS,
+                                                   forgets_addresses=True)
     try:
         cluster.wait_until_ready(*OLD_VOTERS)
         time.sleep(DISCOVERY_SECONDS)
