@@ -10,3 +10,5 @@
   instead of exiting. The calls end only when a new member takes the address, or after 31 later such removals.
 - **Test:** `test_removed_old_voters_stop_without_any_address_of_their_successor` failed without the fix.
 - **Still open:** [Members that move under their names](../outdated-members.md).
+  And the stop is not stored, so after each restart the old voters serve until an offer and 3 s of silence have followed. A tester suspected this,
+  and the code confirms it. It has no test, and no fix was tried.
