@@ -16,8 +16,10 @@
   command helps only the clients that could send `SINCE 0` instead.
 - **Still open:** The replaced log was longer than the write's position by over half of the setting, 10 million by default. Once the
   record is dropped, two cases have the same state and command, and need opposite answers: an ID that committed, with a `SINCE` of the
-  old log, and an ID that was never sent, with the same number from the new log. Keeping more records moves the bound, but the length
-  of a lost log has none.
+  old log, and an ID that was never sent, with the same number from the new log. That holds only while nothing records the end of the
+  lost log, and the history is not searched.
+- **Left to try:** 10 million writes are 33 s at the peak rate. A restore often knows where the abandoned log ended, so a `SINCE` up to there could count
+  as the branch point. A retained history also still has the write.
 - **Tests:** `test_since_of_a_replaced_log_cancels_no_committed_write`, which was the expected failure, and in `ExactSinceTest`
   `SinceAfterAnExpiredUseOfTheIdSettlesNothing`, `DeferredCancelFindsAnExpiredUseOnDisk` and `NoCopyOfABatchCancelsAfterForgotten`.
   All fail without the fix. `KnownIssueSinceFarAfterAnExpiredUseCancelsTheId` shows the rest.
