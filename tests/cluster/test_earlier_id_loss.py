@@ -134,7 +134,8 @@ def test_peer_with_a_withdrawn_id_loss_plan_does_not_stop_commits(start_cluster)
 
 def start_with_discarded_ids(start_cluster, tmp_path):
     """Returns a cluster with a complete archive, and the credits whose IDs it has discarded."""
-    cluster = start_cluster(*SINGLE_REPLICA, SMALL_CHECKPOINTS, "--set=log.retention_bytes=1",
+    # With a limit of 1 byte, each entry would be an object of the archive, with its own flushes.
+    cluster = start_cluster(*SINGLE_REPLICA, SMALL_CHECKPOINTS, "--set=log.retention_bytes=4000",
                             f"--set=log.archive_dir={tmp_path / 'archive'}")
     commit_and_stop(cluster)
     discard_first_run(cluster, "replica-0", 4)
