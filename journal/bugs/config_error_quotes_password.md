@@ -7,4 +7,6 @@
   text.
 - **Later find:** The error for an inline login with a tab, a leading space or `HELLO` quoted its first 21 bytes, and `--address` quoted a URL
   with its password. They now quote only the first word, and nothing before an `@`.
-- **Tests:** `ErrorsQuoteNoPassword`, `RefusedInlineCommandIsQuotedWithoutItsArguments` and `InvalidAddressIsQuotedWithoutItsCredentials`.
+- **A third find,** by a second reader (a model): `ERR unknown command` quoted a whole `AUTH` line that was sent as one element, and the
+  command line quoted the value of an unknown `--password`. They now name only the first word, and the first unknown argument up to any `=`.
+- **Tests:** `test_quoted_passwords.py`, `ErrorsQuoteNoPassword`, `RefusedInlineCommandIsQuotedWithoutItsArguments` and `InvalidAddressIsQuotedWithoutItsCredentials`.

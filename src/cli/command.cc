@@ -137,13 +137,22 @@ int run_cli(int argc, char** argv, const StateMachine& state_machine) {
 #include "cli/subcommands.inc"
 #undef CIDREL_SUBCOMMAND
 
+  // A later argument, or a value after '=', may be a password.
+  const auto report_unknown_argument = [&] {
+    const std::vector<std::string> arguments = app.remaining(true);
+    if (arguments.empty()) return;
+    const std::string name = arguments.front().substr(0, arguments.front().find('='));
+    std::fputs(fmt::format("Unknown argument '{}'\n", name).c_str(), stderr);
+  };
   try {
     app.parse(argc, argv);
+  } catch (const CLI::ExtrasError&) {
+    report_unknown_argument();
+    std::fputs("Run with --help for more information.\n", stderr);
+    return 2;
   } catch (const CLI::RequiredError& error) {
     // CLI11 reports a misspelled subcommand or required option only as a missing one.
-    if (const auto arguments = app.remaining(true); !arguments.empty()) {
-      std::fputs(fmt::format("Unknown argument '{}'\n", arguments.front()).c_str(), stderr);
-    }
+    report_unknown_argument();
     app.exit(error);
     return 2;
   } catch (const CLI::ParseError& error) {

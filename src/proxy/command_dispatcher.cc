@@ -109,7 +109,11 @@ Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connec
   if (const auto command = catalog_.find_local_command(arguments_[0])) {
     return dispatch_local_command(now, connection, *command, is_inline, writer);
   }
-  return make_error("unknown command {}", quote_client_text(arguments_[0]));
+  // A client may have sent a whole AUTH line as one element.
+  const ByteView name = arguments_[0];
+  const size_t word_end = name.find_first_of(" \t", name.find_first_not_of(" \t"));
+  return make_error("unknown command {}{}", quote_client_text(name.substr(0, word_end)),
+                    word_end == ByteView::npos ? "" : " with a space or tab in its name");
 }
 
 Status CommandDispatcher::dispatch_local_command(MonotonicTime now, Connection& connection,
