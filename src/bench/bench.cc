@@ -298,7 +298,9 @@ class Benchmark {
     MonotonicTime fault_time = kNever;
     for (const ScheduledEvent& event : schedule_) {
       if (event.rate > 0) continue;
-      if (!sleep_until(start_time + event.offset, stop)) break;
+      // A slow earlier action may delay an event beyond the end of the load, but never omits it.
+      const MonotonicTime due_time = start_time + event.offset;
+      if (!sleep_until(due_time, stop) && read_monotonic_time() < due_time) break;
       const bool is_command = event.action == kFaultCommandAction;
       std::function<Status()> inject = [this] {
         return run_program("/bin/sh", {"sh", "-c", options_.fault_command});

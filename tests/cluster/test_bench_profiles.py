@@ -38,6 +38,13 @@ def test_zone_return_profile_needs_the_restarted_follower(tmp_path):
 
 
 @pytest.mark.release_only
+def test_fault_that_a_slow_action_delays_is_still_injected(tmp_path):
+    result = run_profile(tmp_path, "light", "--replicas", 3, "--fault-command", "sleep 4",
+                         "--at", "75%:kill-leader", "--tolerate-unavailability", duration=2)
+    assert result["fault_seconds"] >= 1 + 4
+
+
+@pytest.mark.release_only
 def test_schedule_changes_the_rate_and_strands_the_leader(tmp_path):
     result = run_profile(tmp_path, "light", "--replicas", 3, "--binary-payloads",
                          "--at", "1:strand-leader", "--at", "50%:rate=2000", "--at", "3:heal",
