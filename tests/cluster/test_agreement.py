@@ -11,6 +11,7 @@ import pytest
 import redis
 
 from harness import run_cidrel, wait_until
+from test_known_deployment_issues import KnownIssue
 
 SMALL_CLUSTER = ("--replicas", 3, "--proxies", 1)
 
@@ -275,30 +276,49 @@ def test_senders_of_release_0_1_0_are_named(start_cluster):
     cluster.wait_until_ready()
 
 
-def test_key_that_is_replaced_before_the_first_checkpoint_changes_no_reply(start_cluster):
-    """No file of 0.1.0 depends on the key until then, and the checkpoint makes it permanent."""
+def replace_key_before_first_checkpoint(start_cluster):
+    """Returns the stopped cluster, its original key, and the reply to each earlier command.
+
+    No file of 0.1.0 depends on the key until then, and the checkpoint makes it permanent.
+    """
     cluster = start_cluster("--replicas", 1, "--proxies", 1,
                             "--set", "storage.checkpoint_interval_bytes=65536")
     commands = [("LEDGER.CREDIT", "credit", "alice", 100), ("LEDGER.HOLD", "hold", "alice", 30)]
-    replies = [cluster.connect_client().execute_command(*command) for command in commands]
+    replies = {command: cluster.connect_client().execute_command(*command) for command in commands}
     cluster.stop()
     # A directory of 0.1.0 has no such file.
     directory = cluster.get_data_directory("replica-0")
     (directory / "settings").unlink()
     key_path = cluster.directory / "secrets/request-id.key"
-    original_key, new_key = key_path.read_text(), "5a" * 16
-    key_path.write_text(new_key)
+    original_key = key_path.read_text()
+    key_path.write_text("5a" * 16)
     cluster.start()
     for number in range(4):
         cluster.connect_client().execute_command("LOG.APPEND", number, bytes(60_000))
     wait_until((directory / "checkpoint/manifest").exists)
     cluster.stop()
+    return cluster, original_key, replies
 
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the checkpoint has the other key")
+def test_original_key_is_accepted_after_a_checkpoint_with_another(start_cluster):
+    cluster, original_key, _ = replace_key_before_first_checkpoint(start_cluster)
+    (cluster.directory / "secrets/request-id.key").write_text(original_key)
+    cluster.start(check=False)
+    if "use the key file that it was written with" in cluster.read_log("replica-0"):
+        raise KnownIssue("the original key is refused")
+
+
+def test_key_that_is_replaced_before_the_first_checkpoint_changes_no_reply(start_cluster):
+    cluster, original_key, replies = replace_key_before_first_checkpoint(start_cluster)
+    key_path = cluster.directory / "secrets/request-id.key"
+    new_key = key_path.read_text()
     key_path.write_text(original_key)
     result = cluster.run_with_config("replica", "--name", "replica-0", check=False, timeout=60)
     assert result.returncode == 1 and "use the key file that it was written with" in result.stderr
     key_path.write_text(new_key)
     cluster.start()
     send_command = cluster.connect_client().execute_command
-    assert [send_command(*command) for command in commands] == replies
+    assert {command: send_command(*command) for command in replies} == replies
     assert send_command("LEDGER.CAPTURE", "capture", "hold", 30) == [7, b"ok", 70, 0]

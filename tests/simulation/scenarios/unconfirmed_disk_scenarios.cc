@@ -127,6 +127,45 @@ TEST_P(UnconfirmedDiskScenario, TrustedDiskResumesWithoutItsCommit) {
   EXPECT_EQ(get_replica(2).get_status().incarnation, 0u);
 }
 
+TEST_P(UnconfirmedDiskScenario, KnownIssueConfirmationOfARolledBackDiskLosesItsCommit) {
+  verifies_history_ = false;
+  roll_back_commit_and_stop();
+  start_replicas({2, 3, 4});
+  expect_wait({2, 3, 4});
+  ASSERT_TRUE(get_replica(2).confirm_disk());
+  const int64_t balance = call_command(2, {"LEDGER.BALANCE", "alice"}).balance;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(balance, 10), "balance");
+}
+
+TEST_P(UnconfirmedDiskScenario, KnownIssueRollbackOfTwoDisksLosesTheirCommit) {
+  verifies_history_ = false;
+  start_cluster_with_credits();
+  crash_replicas({3, 4});
+  const std::array images{get_replica(1).get_disk().copy_image(),
+                          get_replica(2).get_disk().copy_image()};
+  ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
+  crash_replicas({0, 1, 2});
+  for (const ReplicaIndex index : {1, 2}) roll_back_disk(index, images[index - 1]);
+  start_replicas({1, 2, 3, 4});
+  const int64_t balance = call_command(2, {"LEDGER.BALANCE", "alice"}).balance;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(balance, 10), "balance");
+}
+
+TEST_P(UnconfirmedDiskScenario, KnownIssuePowerLossTakesTheNewestWritesOfMemoryDurability) {
+  verifies_history_ = false;
+  options_.replica.durability = Durability::kMemory;
+  start_cluster_with_credits();
+  for (ReplicaHost& replica : cluster_->get_replicas())
+    replica.get_disk().stall_until(world_.get_time() + 100ms);
+  ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
+  reboot_replicas({0, 1, 2, 3, 4});
+  world_.run_for(2s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(2s);
+  const int64_t balance = call_command(2, {"LEDGER.BALANCE", "alice"}).balance;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(balance, 10), "balance");
+}
+
 TEST_P(UnconfirmedDiskScenario, HolderOfALostWriteDoesNotResumeInAReusedView) {
   verifies_history_ = false;
   options_.replica_count = 3;

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "backup/history_replay.h"
@@ -123,6 +124,12 @@ ReplayEnd execute_debit(Position known_position, bool is_synced, LogIndex commit
 
 TEST(WalEntriesTest, UnsyncedEntryThatKnewOfAMissingWriteIsNotExecuted) {
   EXPECT_EQ(execute_debit(Position{1}, /*is_synced=*/false, {}), (ReplayEnd{.is_complete = false}));
+}
+
+// No file of a follower records that the client has got the reply.
+TEST(WalEntriesTest, KnownIssueAcknowledgedFastCommitIsUnconfirmed) {
+  const Position confirmed_position = execute_debit({}, /*is_synced=*/false, {}).confirmed_position;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(confirmed_position, Position{1}), "confirmed_position");
 }
 
 // The leader may have ordered a concurrent credit first, which this follower never received. Its

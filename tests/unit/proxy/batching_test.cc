@@ -271,6 +271,14 @@ TEST_F(ExhaustedMemoryTest, RefusalCoversTheRestOfAPausedPipelineButNotTheNextOn
   EXPECT_THAT(list_admitted_ids(), ElementsAre("next"));
 }
 
+TEST_F(ExhaustedMemoryTest, KnownIssueRefusalCoversAnUnrelatedReleaseOfItsConnection) {
+  const ConnectionId id = connect_client();
+  send_command(id, {"LEDGER.HOLD", "new", "account", "1"});
+  send_command(id, {"LEDGER.RELEASE", "unrelated", "hold"});
+  const bool is_admitted = !list_admitted_ids().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
+}
+
 TEST_F(ExhaustedMemoryTest, AnsweredRetryRefusesNoLaterRelease) {
   const ConnectionId id = connect_client();
   send_command(id, {"LEDGER.HOLD", "committed", "account", "1"});

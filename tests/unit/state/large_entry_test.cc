@@ -142,6 +142,13 @@ TEST(LargeEntryTest, KnownIssueEntryThatChangesManySmallValuesHoldsCopiesOfAll) 
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(speculative_bytes, 10U << 20), "speculative_bytes");
 }
 
+TEST(LargeEntryTest, KnownIssueEntryOfAnEarlierReleaseHoldsCopiesOfAllLargeValues) {
+  BitmapExecutor state(300);
+  execute_pipeline(state, 0, 300, {});
+  const uint64_t speculative_bytes = state.executor.get_speculative_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(speculative_bytes, 10U << 20), "speculative_bytes");
+}
+
 TEST(LargeEntryTest, EntryOfAnEarlierReleaseDefersNoWriteForItsSize) {
   BitmapExecutor state(100);
   EXPECT_EQ(execute_pipeline(state, 0, 100, {}).back(), "100 ok");

@@ -223,6 +223,18 @@ TEST_F(ChangedProgramTest, KnownIssueFalseDeclarationChangesAWriteWithoutAnExecu
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies, original_replies), "1 ok");
 }
 
+// A backup has no execution hashes.
+TEST_F(ChangedProgramTest, KnownIssueWriteOfAnEarlierProgramIsNotReplayedFromABackup) {
+  const SharedBytes payload = build_payload(commands, {"LOG.APPEND id x"});
+  ASSERT_TRUE(commit_payload(payload));
+  storage->close_state_hash_log();
+  close_storage();
+  ASSERT_TRUE(file_system.remove_file("/data/execution-hashes-1"));
+  restart_with(changed_ledger_);
+  const bool is_replayed = commit_payload(payload).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replayed), "is_replayed");
+}
+
 TEST_F(ChangedProgramTest, BatchOfVersion4ExecutesUnderEveryProgram) {
   restart_with(changed_ledger_);
   EXPECT_EQ(commit_payload(build_payload(commands, {"LOG.APPEND id x"}, {.version = 4})),

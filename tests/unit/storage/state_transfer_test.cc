@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/types/quorum.h"
 #include "unit/storage/exchange_cluster.h"
@@ -221,6 +222,22 @@ TEST_F(StateTransferTest, WaitsWhileDiskIsFull) {
   local.file_system.set_capacity(uint64_t{1} << 30);
   ASSERT_TRUE(transfer_state());
   expect_correct_state();
+}
+
+TEST_F(StateTransferTest, KnownIssueCheckpointThatFitsOnlyInPlaceOfTheOwnOneIsNotFetched) {
+  ASSERT_TRUE(transfer_state());
+  extend_log(6000);
+  checkpoint_peers();
+  local.options.storage.disk_reserve_bytes = 1;
+  ASSERT_TRUE(local.open_storage());
+  uint64_t own_bytes = 0;
+  for (const auto& [path, content] : local.file_system.copy_image().files)
+    own_bytes += path.starts_with("/data/checkpoint/") ? content.size() : 0;
+  local.file_system.set_capacity(local.file_system.get_used_bytes() + get_checkpoint_bytes(1) -
+                                 own_bytes / 2);
+  const bool is_transferred = transfer_state();
+  EXPECT_THAT(local.storage->describe_transfer(), HasSubstr("space"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_transferred), "is_transferred");
 }
 
 TEST_F(StateTransferTest, CheckpointThatDoesNotFitLeavesHalfOfTheReserve) {
