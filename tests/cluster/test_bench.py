@@ -162,8 +162,11 @@ def test_retries_through_other_proxies_until_interrupted(cluster, tmp_path):
     assert "abandoned" not in errors
 
 
-@pytest.mark.parametrize("profile", ["failover", "failover-pause", "failover-cut", "handover",
-                                     "handover-transfer"])
+# A proxy refuses commands after 1 s without a quorum, so this also limits a failover's duration.
+@pytest.mark.parametrize("profile", [
+    *(pytest.param(name, marks=pytest.mark.exclusive)
+      for name in ("failover", "failover-pause", "failover-cut")),
+    "handover", "handover-transfer"])
 def test_failover_profile_replaces_the_leader(tmp_path, profile):
     result = run_profile(tmp_path, profile, duration=4)
     assert result["view_changes"] >= 1
