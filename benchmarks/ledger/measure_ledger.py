@@ -21,6 +21,7 @@ BASE_PORT = 17000
 PROXY_COUNT = 4
 CUSTOMER_COUNT = 2_000_000
 CREDITS_PER_COMMAND = 64
+FIRST_TICK = 10**9  # The lowest that `expire-holds` takes for Unix seconds.
 HOLD_TEMPLATE = (b"*10\r\n$18\r\nLEDGER.TRANSACTION\r\n$36\r\n%036d\r\n"
                  b"$6\r\nCREDIT\r\n$12\r\n%012d\r\n$1\r\n1\r\n$4\r\nHOLD\r\n$12\r\n%012d\r\n"
                  b"$1\r\n1\r\n$9\r\nEXPIRESAT\r\n$10\r\n%010d\r\n")
@@ -47,7 +48,7 @@ def start_cluster(replica_count: int) -> Iterator[Path]:
 
 def encode_hold(index: int) -> bytes:
     account = random.randrange(CUSTOMER_COUNT)
-    return HOLD_TEMPLATE % (index, account, account, index)
+    return HOLD_TEMPLATE % (index, account, account, FIRST_TICK + index)
 
 
 def encode_credits(index: int) -> bytes:
@@ -70,7 +71,7 @@ def preload_state(encode: Callable[[int], bytes], count: int) -> None:
 
 
 def count_released_holds() -> int:
-    """A hold's ID and its tick are both its index."""
+    """A hold's ID is its index, and its tick grows with that."""
     return int(subprocess.check_output(["redis-cli", "-p", str(BASE_PORT), "LEDGER.DUEHOLDS",
                                         str(2**62), "1"]).split()[2])
 

@@ -16,6 +16,11 @@ namespace {
 // The error number if the local wall clock must not be used.
 constexpr int kWrongClockErrorNumber = ETIME;
 
+// As Unix seconds, the ticks between these two are before September 2001. They are the present in
+// units such as weeks, days, minutes or YYYYMMDD, so their holds may not be due.
+constexpr uint64_t kMaxImmediateTick = 999;  // Clients use 0 or 1 to make a hold due at once.
+constexpr uint64_t kMinUnixTick = 1'000'000'000;
+
 // Unlike fmt::print(), it does not throw if the log is unwritable, which must not end the process.
 void print_line(std::FILE* file, const std::string& line) {
   std::ignore = std::fputs((line + '\n').c_str(), file);
@@ -68,11 +73,15 @@ class HoldExpirer {
   static constexpr size_t kMaxHoldsPerRound = 1000;
 
   size_t get_due_count() const { return due_ids_.size(); }
+  // False if a longer list may have due holds behind the skipped ones.
+  bool is_idle() const { return due_ids_.empty() && !has_unlisted_holds_; }
   uint64_t get_released_count() const { return released_count_; }
   // Holds that stay due although LEDGER.EXPIRE has declined them, as after an extension has erased
   // their account. Rounds skip them until retry_stuck_holds().
   size_t get_stuck_count() const { return stuck_ids_.size(); }
   void retry_stuck_holds() { stuck_ids_.clear(); }
+  // Listed holds with a tick between kMaxImmediateTick and kMinUnixTick. No round releases them.
+  size_t get_invalid_tick_count() const { return invalid_tick_count_; }
 
   // After a failure, the next call repeats the same pipeline.
   Status run_round(bench::BlockingClient& client, Duration timeout, uint64_t tick,
@@ -80,7 +89,7 @@ class HoldExpirer {
     if (pipeline_.empty()) encode_pipeline(tick, next_count);
     const size_t write_count = (due_ids_.size() + kHoldsPerCommand - 1) / kHoldsPerCommand;
     CIDREL_ASSIGN_OR_RETURN(const ByteView replies,
-                            call_proxy(client, pipeline_, write_count + 1, timeout));
+                            call_proxy(client, pipeline_, write_count + 3, timeout));
     pipeline_.clear();
     const std::vector<Bytes> expired_ids = std::exchange(due_ids_, {});
 
@@ -100,15 +109,32 @@ class HoldExpirer {
     for (size_t index = 0; index < std::min(flags.size(), expired_ids.size()); ++index) {
       if (flags[index] == '0') declined_ids.insert(expired_ids[index]);
     }
-    skip_position_and_status();
-    for (int64_t count = reader.read_array_header(); count > 0 && reader.is_ok(); --count) {
-      const ByteView id = reader.read_bulk_string();
-      if (declined_ids.contains(id)) {
+    const auto read_hold_ids = [&] {
+      skip_position_and_status();
+      std::vector<ByteView> ids;
+      for (int64_t count = reader.read_array_header(); count > 0 && reader.is_ok(); --count)
+        ids.push_back(reader.read_bulk_string());
+      return ids;
+    };
+    const std::vector<ByteView> listed_ids = read_hold_ids();
+    std::vector<ByteView> immediate_ids = read_hold_ids();
+    std::vector<ByteView> low_tick_ids = read_hold_ids();
+    std::ranges::sort(immediate_ids);
+    std::ranges::sort(low_tick_ids);
+    invalid_tick_count_ = 0;
+    for (const ByteView id : listed_ids) {
+      // Holds that were opened between the reads may have displaced `id` from a full list.
+      const bool may_have_low_tick =
+          low_tick_ids.size() == list_limit_ || std::ranges::binary_search(low_tick_ids, id);
+      if (may_have_low_tick && !std::ranges::binary_search(immediate_ids, id)) {
+        ++invalid_tick_count_;
+      } else if (declined_ids.contains(id)) {
         stuck_ids_.emplace(id);
       } else {
         due_ids_.emplace_back(id);
       }
     }
+    has_unlisted_holds_ = listed_ids.size() == list_limit_ && list_limit_ < kMaxHoldsPerRound;
     if (reader.is_ok()) return {};
     due_ids_.clear();
     return make_error("malformed replies of {} bytes", replies.size());
@@ -124,14 +150,20 @@ class HoldExpirer {
                    due_ids_.data() + std::min(offset + kHoldsPerCommand, due_ids_.size()));
       check::append_command(pipeline_, words);
     }
-    const size_t count = std::min(next_count + stuck_ids_.size(), kMaxHoldsPerRound);
-    pipeline_ += check::encode_command({"LEDGER.DUEHOLDS", tick_text, std::to_string(count)});
+    list_limit_ = std::min(next_count + stuck_ids_.size() + invalid_tick_count_, kMaxHoldsPerRound);
+    for (const uint64_t max_tick : {tick, kMaxImmediateTick, kMinUnixTick - 1}) {
+      pipeline_ += check::encode_command(
+          {"LEDGER.DUEHOLDS", std::to_string(max_tick), std::to_string(list_limit_)});
+    }
   }
 
   const std::string request_id_prefix_ =
       fmt::format("expire:{:016x}{:016x}", generate_random_integer(), generate_random_integer());
   uint64_t request_count_ = 0;
   uint64_t released_count_ = 0;
+  size_t list_limit_ = 0;  // The count of the last LEDGER.DUEHOLDS.
+  size_t invalid_tick_count_ = 0;
+  bool has_unlisted_holds_ = false;
   std::vector<Bytes> due_ids_;
   std::set<Bytes, std::less<>> stuck_ids_;
   Bytes pipeline_;  // Of the round that has yet to succeed, or empty.
@@ -278,7 +310,7 @@ Status expire_holds(const ExpiryArguments& arguments) {
       std::this_thread::sleep_for(kIdleDelay);
       continue;
     }
-    const bool is_idle = expirer.get_due_count() == 0;
+    const bool is_idle = expirer.is_idle();
     failures.record_success(is_idle || expirer.get_released_count() > 0);
     if (!session.get_survey().contradictions.empty())
       failures.print_warning(session.get_survey().describe_contradictions());
@@ -292,6 +324,14 @@ Status expire_holds(const ExpiryArguments& arguments) {
       reported_count = expirer.get_released_count();
       report_time = now + kReportInterval;
       print_line(stdout, fmt::format("released {} holds in total", reported_count));
+    }
+    if (expirer.get_invalid_tick_count() > 0) {
+      const Error error = make_error(
+          "at least {} holds stay open, because an EXPIRESAT from {} to {} is not in Unix seconds; "
+          "correct it with LEDGER.ADJUSTHOLD, or use LEDGER.EXPIRE with a tick in your unit",
+          expirer.get_invalid_tick_count(), kMaxImmediateTick + 1, kMinUnixTick - 1);
+      if (is_finished) return error;
+      failures.print_warning(error.message);
     }
     if (is_finished) return {};
     paced_time = is_idle

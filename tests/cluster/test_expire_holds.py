@@ -36,8 +36,8 @@ def format_address(port):
 
 
 @contextlib.contextmanager
-def start_expiry(*arguments, environment=None):
-    with subprocess.Popen([BINARY, "expire-holds", *map(str, arguments)], text=True,
+def start_expiry(*arguments, environment=None, wrapper=()):
+    with subprocess.Popen([*wrapper, BINARY, "expire-holds", *map(str, arguments)], text=True,
                           env=environment,
                           stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         try:
@@ -265,3 +265,69 @@ def test_each_entry_closes_few_holds(cluster):
         open_hold(client, index)
     run_command(BINARY, "expire-holds", "--once", format_address(cluster.get_client_port()))
     assert [len(reply[2]) for _, _, reply in client.execute_command("LOG.READ", 21, 9)] == [8, 8, 4]
+
+
+def test_holds_that_stay_due_delay_no_other_hold(cluster):
+    def misname_holds(data):
+        return data.replace(b"stuck", b"other") if b"LEDGER.EXPIRE" in data else data
+
+    client = cluster.connect_client()
+    for hold_id in "stuck-0", "stuck-1", "due":
+        open_hold(client, hold_id)
+    with start_relay(cluster, misname_holds) as port, start_expiry(
+            format_address(port), "--once", "--rate", 2) as process:
+        output, errors = process.communicate(timeout=60)
+    assert output.endswith("released 1 holds in total\n")
+    assert "does not release 2 holds" in errors
+
+
+def test_changed_host_address_is_resolved_again(cluster, tmp_path):
+    open_hold(cluster.connect_client(), "due")
+    port = cluster.get_client_port()
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("127.0.0.2 proxy.test\n")
+    wrapper = ("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
+               hosts_path)
+    if run_command(*wrapper, "true", check=False).returncode != 0:
+        pytest.skip("mount namespaces are unavailable")
+    with start_expiry(f"--address=proxy.test:{port}", wrapper=wrapper) as process:
+        assert "127.0.0.2" in process.stderr.readline()
+        with hosts_path.open("r+") as file:  # An empty file would cause a DNS query.
+            file.write("127.0.0.1")
+        wait_until(lambda: not is_open(cluster.connect_client(), "due"))
+
+
+@pytest.mark.parametrize("rate", [1, 120_000])
+def test_ticks_in_another_unit_stay_open_and_delay_no_other_hold(cluster, rate):
+    client = cluster.connect_client()
+    # The bounds, and one date in weeks, hours, YYYYMMDD, minutes and days.
+    invalid_ticks = [1000, 10**9 - 1, 2976, 500_040, 20270117, 30_002_400, *range(20835, 20905)]
+    for tick in 10**9, *invalid_ticks:
+        open_hold(client, tick, tick)
+    result = run_command(BINARY, "expire-holds", "--once", "--rate", rate,
+                         format_address(cluster.get_client_port()), check=False)
+    assert result.stdout.endswith("released 1 holds in total\n")
+    assert result.returncode == 1
+    assert f"at least {len(invalid_ticks)} holds stay open" in result.stderr
+    assert all(is_open(client, tick) for tick in invalid_ticks)
+
+
+def test_hold_is_released_once_its_tick_is_corrected(cluster):
+    client = cluster.connect_client()
+    open_hold(client, "days", 20835)
+    with start_expiry(format_address(cluster.get_client_port())) as process:
+        wait_until(lambda: select.select([process.stdout, process.stderr], [], [], 0)[0])
+        assert is_open(client, "days")
+        assert "not in Unix seconds" in process.stderr.readline()
+        client.execute_command("LEDGER.ADJUSTHOLD", "correction", "days", 1, "EXPIRESAT", 999)
+        assert process.stdout.readline() == "released 1 holds in total\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/expire_holds_releases_ticks_in_days.md")
+def test_small_tick_in_another_unit_stays_open(cluster):
+    client = cluster.connect_client()
+    open_hold(client, "business-day", 7)
+    run_command(BINARY, "expire-holds", "--once", format_address(cluster.get_client_port()),
+                check=False)
+    assert is_open(client, "business-day")
