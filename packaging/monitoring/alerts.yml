@@ -31,11 +31,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} runs but does not serve"
-      # Learners, and members that have missed a change, say nothing about the current voters.
+      # The bits of a view from 2^40 on count the runs of accept-loss, which outrank any generation.
+      - record: cidrel:replica_membership_rank
+        expr: |
+          floor(cidrel_replica_view / 2^40) * 2^32 + cidrel_replica_generation
+          or cidrel_replica_generation
+      # Learners, and members that have missed a change or an accepted loss, say nothing about the
+      # current voters.
       - record: cidrel:replica_is_voter
         expr: |
-          (1 - cidrel_replica_is_learner) * (cidrel_replica_generation
-          == bool on (cluster_id) group_left max by (cluster_id) (cidrel_replica_generation))
+          (1 - cidrel_replica_is_learner) * (cidrel:replica_membership_rank
+          == bool on (cluster_id) group_left max by (cluster_id) (cidrel:replica_membership_rank))
       - alert: CidrelNoRedundancy
         expr: |
           sum by (cluster_id) ((0 * (cidrel_replica_is_behind == 1) or cidrel_replica_is_normal)

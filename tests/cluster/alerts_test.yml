@@ -109,6 +109,51 @@ tests:
         exp_alerts:
           - exp_labels: {cluster_id: takeover, severity: critical}
             exp_annotations: {summary: takeover cannot tolerate the failure of another replica}
+  # Two of three voters serve after accept-loss. A cut-off voter has the same generation in `equal`,
+  # and one has a later one in `later`, where all three new voters serve.
+  - interval: 1m
+    input_series:
+      - {series: 'cidrel_replica_generation{cluster_id="equal",node="old"}', values: 0x5}
+      - {series: 'cidrel_replica_view{cluster_id="equal",node="old"}', values: 7x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="equal",node="old"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="equal",node="old"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="equal",node="old"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="equal",node="a"}', values: 0x5}
+      - {series: 'cidrel_replica_view{cluster_id="equal",node="a"}', values: 1099511627776x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="equal",node="a"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="equal",node="a"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="equal",node="a"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="equal",node="b"}', values: 0x5}
+      - {series: 'cidrel_replica_view{cluster_id="equal",node="b"}', values: 1099511627776x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="equal",node="b"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="equal",node="b"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="equal",node="b"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="later",node="old"}', values: 1x5}
+      - {series: 'cidrel_replica_view{cluster_id="later",node="old"}', values: 1073741824x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="later",node="old"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="later",node="old"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="later",node="old"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="later",node="a"}', values: 0x5}
+      - {series: 'cidrel_replica_view{cluster_id="later",node="a"}', values: 1099511627776x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="later",node="a"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="later",node="a"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="later",node="a"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="later",node="b"}', values: 0x5}
+      - {series: 'cidrel_replica_view{cluster_id="later",node="b"}', values: 1099511627776x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="later",node="b"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="later",node="b"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="later",node="b"}', values: 3x5}
+      - {series: 'cidrel_replica_generation{cluster_id="later",node="c"}', values: 0x5}
+      - {series: 'cidrel_replica_view{cluster_id="later",node="c"}', values: 1099511627776x5}
+      - {series: 'cidrel_replica_is_learner{cluster_id="later",node="c"}', values: 0x5}
+      - {series: 'cidrel_replica_is_normal{cluster_id="later",node="c"}', values: 1x5}
+      - {series: 'cidrel_configured_replicas{cluster_id="later",node="c"}', values: 3x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CidrelNoRedundancy
+        exp_alerts:
+          - exp_labels: {cluster_id: equal, severity: critical}
+            exp_annotations: {summary: equal cannot tolerate the failure of another replica}
   # Sockets that have not begun TLS fill the port.
   - interval: 1m
     input_series:

@@ -9,6 +9,7 @@ import subprocess
 import urllib.parse
 from pathlib import Path
 
+import pytest
 import yaml
 
 from harness import REPOSITORY, run_command, wait_until
@@ -81,6 +82,25 @@ def test_alert_rules_pass_promtool_and_have_runbooks():
     run_command("promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml"))
     headings = re.findall(r"^### (Cidrel\w+)$", (REPOSITORY / "docs/runbooks.md").read_text(), re.M)
     assert headings == [rule["alert"] for rule in ALERT_RULES]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/redundancy_alert_mixes_generations.md")
+def test_redundancy_alert_omits_a_cut_off_voter_of_a_copied_cluster(tmp_path):
+    series = [{"series": f'cidrel_{metric}{{cluster_id="c",node="{node}"}}', "values": f"{value}x5"}
+              for node, view in [("original", 7), ("copy-0", 9), ("copy-1", 9)]
+              for metric, value in [("replica_view", view), ("replica_generation", 0),
+                                    ("replica_is_learner", 0), ("replica_is_normal", 1),
+                                    ("configured_replicas", 3)]]
+    expected_alert = {
+        "exp_labels": {"cluster_id": "c", "severity": "critical"},
+        "exp_annotations": {"summary": "c cannot tolerate the failure of another replica"}}
+    check = {"eval_time": "3m", "alertname": "CidrelNoRedundancy", "exp_alerts": [expected_alert]}
+    (tmp_path / "test.yml").write_text(yaml.safe_dump({
+        "rule_files": [str(ALERTS_PATH)],
+        "tests": [{"interval": "1m", "input_series": series, "alert_rule_test": [check]}]}))
+    assert run_command("promtool", "test", "rules", tmp_path / "test.yml",
+                       check=False).returncode == 0
 
 
 def test_every_query_returns_data_and_a_lost_majority_alerts(cluster, tmp_path):
