@@ -26,11 +26,12 @@ The first version compared only the lists. An independent tester (a model) let a
 | The old voters | Now |
 |---|---|
 | Get a file with the new tables | A serving voter asks those too. It had asked only its silent members |
-| Are still members of the new log | Its voters announce themselves. If most have unknown names or IDs, and two members have been silent for 3 s, the old voters stop |
+| Are still members of the new log | Its voters announce themselves. If most have unknown names or IDs, and two members miss two discoveries, the old voters are [suspended](bugs/old_voters_serve_after_each_restart.md) |
 | Were removed | The members [keep reporting to their addresses](bugs/removed_voters_never_hear_of_successor.md), with the same outcome |
-| See only known members, which have moved | They serve on |
+| See only known members, which have moved after the takeover | The takeover has [recorded its addresses](bugs/moved_successor_stops_no_old_voter.md), with the same outcome |
+| See only known members, which had moved before it | They serve on |
 
-Joining the announced log was rejected: if it is a clone after all, the original's writes would be abandoned. A stop costs a restart. It
+Joining the announced log was rejected: if it is a clone after all, the original's writes would be abandoned. A suspension ends when the members answer. It
 needs a clone that has replaced most of its voters and still addresses the original, during an outage of two of the original's members.
 
 Two cases have identical evidence and need opposite answers. In both, the standby's addresses are silent, and members with its names, IDs
@@ -41,9 +42,7 @@ and disks announce a takeover from other addresses.
 
 The operator runs the same commands on the same files in both.
 
-A move *after* the takeover is not ambiguous in principle, as a second reader pointed out: that takeover ran at addresses that the old voters know,
-and a clone's ran elsewhere. Recording the addresses at the takeover would tell them apart. That was not built, for lack of time, and
-`test_old_voters_stop_for_a_successor_that_has_moved_under_its_names` is the expected failure for this case.
+`test_old_voters_stop_for_a_successor_that_has_moved_before_its_takeover` is the expected failure.
 
 ## Two accepted losses of one log
 

@@ -17,6 +17,7 @@ bool has_later_epoch[LOGS], is_established[LOGS];
 byte sealed_log[LOGS], generation[LOGS];
 
 bool has_met_successor, has_met_later_original, is_stop_stored, is_removed;
+bool has_successor_moved; /* After its takeover. It then announces as the clone does. */
 byte proxy_log;
 bool has_proxy_left_original;
 
@@ -52,7 +53,14 @@ bool has_proxy_left_original;
 #ifdef BUG_ANNOUNCEMENT_CHANGES_LOG
 #define MAY_CHANGE_LOG(sender) true
 #else
-#define MAY_CHANGE_LOG(sender) ((sender) != CLONE)
+#define MAY_CHANGE_LOG(sender) ((sender) != CLONE && ((sender) != SUCCESSOR || !has_successor_moved))
+#endif
+
+/* Whether the addresses that the takeover has recorded are those of the original's members. */
+#ifdef BUG_TAKEOVER_ADDRESSES_IGNORED
+#define HAS_KNOWN_TAKEOVER(sender) true
+#else
+#define HAS_KNOWN_TAKEOVER(sender) ((sender) == SUCCESSOR)
 #endif
 
 #ifdef BUG_MAJORITY_IGNORES_SUCCESSOR
@@ -101,6 +109,12 @@ inline receive_report(own, sender) {
 #endif
     :: else
     fi
+  :: !MAY_CHANGE_LOG(sender) && HAS_KNOWN_TAKEOVER(sender) && IS_LOSS_SUCCESSOR(sender, own) ->
+    has_met_successor = true;
+    stop_log(own, sender);
+#ifndef BUG_SUSPENSION_NOT_STORED
+    is_stop_stored = true
+#endif
   :: SUPERSEDES(sender, own) && BELONGS_TO_LOG(sender, own) ->
     sealed_log[own] = sealed_log[sender];
     generation[own] = generation[sender];
@@ -139,6 +153,7 @@ end:
   :: d_step { log != RENEWAL && CAN_BRANCH(log, 1) -> branch_log(log, 1, true) }
   :: d_step { state[log] == DOWN -> state[log] = SERVING; is_established[log] = has_later_epoch[log] }
   :: d_step { state[log] == SERVING -> state[log] = DOWN }
+  :: d_step { log == SUCCESSOR && is_established[log] -> has_successor_moved = true }
   /* A restart forgets a stop that is not stored. */
   :: d_step { state[log] == STOPPED && !is_stop_stored ->
     state[log] = DOWN;

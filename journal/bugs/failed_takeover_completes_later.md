@@ -13,4 +13,4 @@
 - **Tests:** `RestartOfTheAcceptorsDeposesNobody` and `ReconnectionOfTheAcceptorsDeposesNobody` failed without the fix.
 - **Gap in the first fix:** A tester completed the takeover beside previous voters that had renewed their log, or were loading their disks. Any log of
   a previous voter now counts, and a loading replica or an answer without a log holds the takeover for as long as it lasts, also one of release 0.4.0.
-  `AcceptorsWaitBesideAVoterOfTheRenewedLog` covers the renewal. The loading case has no test in the project; the tester's script failed without the fix, and passes with it.
+  `AcceptorsWaitBesideAVoterOfTheRenewedLog` covers the renewal. `test_unfinished_takeover_waits_for_voters_that_load_their_disks` covers the loading voters.

@@ -9,6 +9,5 @@
 - **Cost:** The field needs cluster version 3. It is written only if it is not empty, and then release 0.4.0 takes the list for a damaged one
   instead of exiting. The calls end only when a new member takes the address, or after 31 later such removals.
 - **Test:** `test_removed_old_voters_stop_without_any_address_of_their_successor` failed without the fix.
-- **Still open:** [Members that move under their names](../outdated-members.md).
-  And the stop is not stored, so after each restart the old voters serve until an offer and 3 s of silence have followed. A tester suspected this,
-  and the code confirms it. It has no test, and no fix was tried.
+- **Later finds:** [Members that move under their names](moved_successor_stops_no_old_voter.md), and
+  [restarts of the old voters](old_voters_serve_after_each_restart.md).

@@ -56,6 +56,12 @@ Result<Membership> plan_generation(const MemberSurvey& survey, const Membership&
   CIDREL_ASSIGN_OR_RETURN(Membership forced, plan_forced_voters(current, names, generation + 1,
                                                                 generate_random_integer()));
   forced.log_ids.insert(forced.log_ids.end(), log_ids.begin(), log_ids.end());
+  for (const std::string& name : names) {
+    const SurveyedMember& surveyed = survey.get_member(name);
+    Member voter = *forced.find_member(name);
+    voter.address = surveyed.config.address;
+    if (surveyed.status) record_takeover_voter(voter, forced);
+  }
   return forced;
 }
 

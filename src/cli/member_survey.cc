@@ -8,6 +8,7 @@
 
 #include "clock/software_clock.h"
 #include "config/member_config.h"
+#include "node/membership_wait.h"
 #include "protocol/membership/membership_change.h"
 
 namespace cidrel {
@@ -92,9 +93,9 @@ Status MemberSurvey::add_members(const std::vector<NodeConfig>& nodes,
     SurveyedMember& member = members.emplace_back(SurveyedMember{.config = nodes[index]});
     if (!results[index]) {
       const Error& error = results[index].get_error();
-      // A process that waits for its membership has no log. Only its reason says so, also in 0.4.0.
+      // A process that waits for its membership has no log.
       member.is_running = (error.error_number == 0 || error.error_number == EBUSY) &&
-                          error.message.find("waits for `cidrel member add") == std::string::npos;
+                          !indicates_membership_wait(error);
     }
     member.fields = convert_to_node_status(*client_, nodes[index], std::move(results[index]));
     CIDREL_ASSIGN_OR_RETURN(member.status, parse_reachable_status(member.fields));

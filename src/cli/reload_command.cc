@@ -123,7 +123,7 @@ Status reload_nodes(const ReloadArguments& arguments) {
                        : results[index].get_error();
     if (status) continue;
     const bool is_refused = status.get_error().error_number == ECONNREFUSED;
-    if (status.get_error().error_number == kNeedlessReloadError) {
+    if (status.get_error().error_number == kMembershipWaitError) {
       fmt::print("{}: not a member; it rereads its files while it waits\n", node.name);
     } else if (is_refused && survey[index].refusal == Refusal::kActive) {
       failures += fmt::format("\n  {}: {}", node.name, get_node_reason(survey[index].status));

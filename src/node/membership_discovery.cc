@@ -8,6 +8,7 @@
 #include "node/admin_client.h"
 #include "node/fault_file.h"
 #include "node/fault_injector.h"
+#include "node/membership_wait.h"
 #include "protocol/membership/membership_relation.h"
 
 namespace cidrel {
@@ -20,6 +21,7 @@ std::optional<MembershipReport> decode_answer(ByteView answer) {
   if (!reader.read(report.membership)) return std::nullopt;
   if (!reader.read(report.log)) report.log = {};
   if (!reader.read(report.membership.removed_members)) report.membership.removed_members.clear();
+  if (!reader.read(report.membership.takeover_voters)) report.membership.takeover_voters.clear();
   return report.membership.validate() ? std::optional(std::move(report)) : std::nullopt;
 }
 
@@ -49,7 +51,8 @@ std::optional<Membership> choose_membership(std::span<const MembershipReport> re
 }  // namespace
 
 Bytes encode_discovery_answer(const MembershipReport& report) {
-  return encode_values(report.membership, report.log, report.membership.removed_members);
+  return encode_values(report.membership, report.log, report.membership.removed_members,
+                       report.membership.takeover_voters);
 }
 
 std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const Config& config,
@@ -66,9 +69,8 @@ std::vector<MembershipReport> fetch_membership_reports(RpcClient& client, const 
       const Result<Bytes> answer =
           client.call(config.replicas[index].address, kMembershipMethod, kReportRequest, timeout);
       if (answer) answers[index] = decode_answer(*answer);
-      // A process that waits for `cidrel member add` is busy too.
       is_loading[index] = !answer && answer.get_error().error_number == EBUSY &&
-                          answer.get_error().message.find("is starting") != std::string::npos;
+                          !indicates_membership_wait(answer.get_error());
     });
   }
   threads.clear();

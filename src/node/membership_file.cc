@@ -53,8 +53,9 @@ Status reserve_membership_space(FileSystem& file_system, const std::string& dire
 }
 
 Result<std::optional<Membership>> read_membership(FileSystem& file_system,
-                                                  const std::string& directory) {
-  const std::string path = join_path(directory, kMembershipFileName);
+                                                  const std::string& directory,
+                                                  std::string_view file_name) {
+  const std::string path = join_path(directory, file_name);
   const Result<Bytes> encoded = read_metadata_file(file_system, path, kMembershipFormat);
   if (encoded) return decode_membership(*encoded);
   if (indicates_damage(encoded.get_error())) return std::nullopt;
@@ -62,8 +63,8 @@ Result<std::optional<Membership>> read_membership(FileSystem& file_system,
 }
 
 Status write_membership(FileSystem& file_system, const std::string& directory,
-                        const Membership& membership) {
-  return write_using_reserve(file_system, directory, kMembershipFileName, kMembershipFormat,
+                        const Membership& membership, std::string_view file_name) {
+  return write_using_reserve(file_system, directory, file_name, kMembershipFormat,
                              encode_membership(membership));
 }
 

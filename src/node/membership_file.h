@@ -11,12 +11,16 @@ namespace cidrel {
 inline constexpr std::string_view kMembershipFileName = "membership";
 // Only its existence matters. See EntryTokenFiles::store_reboot_with_record().
 inline constexpr std::string_view kRebootFileName = "membership.rebooted";
+// See ReplicaMembershipSelector::find_announced_successor().
+inline constexpr std::string_view kSuccessorFileName = "membership.successor";
 
 // Returns nothing if the file is missing or damaged. The other members then supply its content.
 Result<std::optional<Membership>> read_membership(FileSystem& file_system,
-                                                  const std::string& directory);
+                                                  const std::string& directory,
+                                                  std::string_view file_name = kMembershipFileName);
 Status write_membership(FileSystem& file_system, const std::string& directory,
-                        const Membership& membership);
+                        const Membership& membership,
+                        std::string_view file_name = kMembershipFileName);
 
 // The last seal that was adopted without a proof; see ReportedLog::has_unproven_seal. It has index
 // 0 if the file is missing or unreadable.

@@ -27,7 +27,7 @@ class OfferReceiver {
     server_->set_caller_check([reason](std::string_view method, KeyScope scope, ByteView) {
       return method == kOfferMembershipMethod && scope == KeyScope::kCluster
                  ? Status()
-                 : Status(Error{reason, method == "reload" ? kNeedlessReloadError : EBUSY});
+                 : Status(Error{reason, kMembershipWaitError});
     });
     server_->register_admin_method(
         kOfferMembershipMethod, [this, name](ByteView request) -> Result<Bytes> {
@@ -72,6 +72,13 @@ void reread_files(Config& config, OfferReceiver& receiver) {
 }
 
 }  // namespace
+
+bool indicates_membership_wait(const Error& error) {
+  // Release 0.4.0 uses EBUSY for both states, so only its text tells them apart.
+  return error.error_number == kMembershipWaitError ||
+         (error.error_number == EBUSY &&
+          error.message.find("it waits for `cidrel member add") != std::string::npos);
+}
 
 Result<Membership> wait_for_membership(Config& config, const std::string& name,
                                        const Membership& fallback, const SocketAddress& address,

@@ -9,8 +9,11 @@
 
 namespace cidrel {
 
-// The error_number with which a waiting replica refuses `reload`, which it does not need.
-inline constexpr int kNeedlessReloadError = EALREADY;
+// The error_number with which a waiting replica refuses calls. A loading one uses EBUSY.
+inline constexpr int kMembershipWaitError = EALREADY;
+
+// Whether a call has failed because the replica is in wait_for_membership().
+bool indicates_membership_wait(const Error& error);
 
 // Blocks until the replica `name` is a member: of what its peers answer or offer, or else of
 // `fallback`. Meanwhile it refuses other calls at `address`, and rereads its files into `config`.

@@ -12,18 +12,23 @@ namespace {
 constexpr Duration kStoreRetryInterval = 200ms;
 constexpr Duration kSourceTimeout = 1s;
 constexpr Duration kReadinessCheckInterval = 100ms;
+constexpr Duration kViewCheckInterval = 100ms;
+// From this version on, every voter takes over the tokens of a seal that names its disk.
+constexpr uint32_t kViewCounterClusterVersion = 3;
 
 // A Replica knows neither that it is suspended nor, while it is a pending voter, the voters.
 class MemberMetricSink final : public MetricSink {
  public:
-  MemberMetricSink(MetricSink& sink, bool is_suspended, uint32_t voter_count)
-      : sink_(sink), is_suspended_(is_suspended), voter_count_(voter_count) {}
+  MemberMetricSink(MetricSink& sink, const GenerationManager& manager)
+      : sink_(sink), manager_(manager) {}
 
   void add_gauge(const MetricName& name, double value) override {
     const bool is_role = name.name == "replica_is_normal" || name.name == "replica_is_leader" ||
                          name.name == "replica_can_replace_leader";
-    if (is_role && is_suspended_) value = 0;
-    sink_.add_gauge(name, name.name == "configured_replicas" ? voter_count_ : value);
+    if (is_role && manager_.is_suspended()) value = 0;
+    if (name.name == "replica_is_diverged" && manager_.is_log_replaced()) value = 1;
+    if (name.name == "configured_replicas") value = manager_.get_membership().get_voter_count();
+    sink_.add_gauge(name, value);
   }
   void add_counter(const MetricName& name, uint64_t value) override {
     sink_.add_counter(name, value);
@@ -37,8 +42,7 @@ class MemberMetricSink final : public MetricSink {
 
  private:
   MetricSink& sink_;
-  const bool is_suspended_;
-  const uint32_t voter_count_;
+  const GenerationManager& manager_;
 };
 
 }  // namespace
@@ -81,6 +85,14 @@ Result<std::unique_ptr<GenerationManager>> GenerationManager::open(Parameters pa
   manager->poll_time_ = now.monotonic;
   manager->build_replica(std::move(restored), now);
   manager->is_takeover_paused_ = manager->has_unfinished_takeover();
+  CIDREL_ASSIGN_OR_RETURN(
+      std::optional<Membership> successor,
+      read_membership(file_system, manager->parameters_.directory, kSuccessorFileName));
+  if (successor) {
+    manager->selector_.restore_announced_successor(*std::move(successor));
+    manager->is_successor_stored_ = true;
+    manager->is_log_replaced_ = manager->find_announced_successor() != nullptr;
+  }
   // Without it, the member issues no tokens.
   std::ignore = reserve_membership_space(file_system, manager->parameters_.directory);
   manager->is_provisional_ =
@@ -153,13 +165,22 @@ Status GenerationManager::accept_loss(ClockReading now, const LossPlan& plan) {
 }
 
 void GenerationManager::report_metrics(MetricSink& sink) const {
-  MemberMetricSink member_sink(sink, is_suspended(), membership_.get_voter_count());
+  MemberMetricSink member_sink(sink, *this);
   replica_->report_metrics(member_sink);
 }
 
 ReplicaStatus GenerationManager::get_status() const {
   ReplicaStatus status = replica_->get_status();
-  if (awaits_confirmation_) {
+  if (const Membership* successor = is_log_replaced_ ? find_announced_successor() : nullptr) {
+    status.state = ReplicaState::kDiverged;
+    status.is_leader = false;
+    status.reason = fmt::format(
+        "{} announce that accept-loss has replaced log_id {:?}, and this replica reaches none of "
+        "them. Put their present addresses into its file, and restart it. If they are a clone or "
+        "lost for good, stop them, delete {} in the data directory, and restart it",
+        fmt::join(list_member_names(successor->voters), ", "), format_log_id(status.lineage.id),
+        kSuccessorFileName);
+  } else if (awaits_confirmation_) {
     const bool is_copy = parameters_.identity.disk_trust == DiskTrust::kCopied;
     if (!is_copy) {
       status.disk_state = DiskState::kUnregistered;
@@ -207,10 +228,14 @@ ReplicaStatus GenerationManager::get_status() const {
 Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
   poll_time_ = now.monotonic;
   is_takeover_paused_ = has_unfinished_takeover() && now.monotonic >= takeover_deadline_;
+  if (is_log_replaced_) [[unlikely]]
+    is_log_replaced_ = find_announced_successor() != nullptr;
   if (!save_uncommitted_writes(now.monotonic)) [[unlikely]]
     return save_time_;
   MonotonicTime wake_time = kNever;
   if (!is_suspended()) {
+    if (now.monotonic >= view_check_time_) [[unlikely]]
+      restart_view_counter_if_high(now);
     wake_time = replica_->poll(now);
     offer_own_knowledge();
     if (now.monotonic >= readiness_check_time_) [[unlikely]]
@@ -227,6 +252,7 @@ Result<MonotonicTime> GenerationManager::poll(ClockReading now) {
 
   if (offer_) {
     CIDREL_RETURN_IF_ERROR(adopt_offer(now));
+    is_log_replaced_ &= find_announced_successor() != nullptr;
     wake_time = now.monotonic;
     if (!save_uncommitted_writes(now.monotonic)) return save_time_;
   }
@@ -278,6 +304,23 @@ void GenerationManager::offer_own_knowledge() {
     offer_ = {MembershipDecision::Action::kAdopt, {membership_}};
     offer_->report.membership.epoch = epoch;
   }
+}
+
+// The counter would overflow into the generation, so a leader in its upper half seals the log for
+// the same members. The next check repeats a refused or dropped seal.
+void GenerationManager::restart_view_counter_if_high(ClockReading now) {
+  view_check_time_ = now.monotonic + kViewCheckInterval;
+  const bool is_high =
+      (replica_->describe_member(membership_).view.value >> (kGenerationShift - 1) & 1) != 0;
+  if (!is_high || !replica_->is_leading() ||
+      membership_.versions.cluster < kViewCounterClusterVersion) {
+    return;
+  }
+  Result<Membership> next = plan_version_change(membership_, membership_.versions);
+  if (!next) return;
+  // Only the command line collects tokens.
+  for (Member& voter : next->voters) mark_voter_absent(voter);
+  std::ignore = propose_seal(now, *std::move(next));
 }
 
 // An empty directory may have taken its ID from an outdated list. One that has lost its file takes
@@ -401,6 +444,7 @@ void GenerationManager::store_membership(MonotonicTime now) {
   if (!status && store_error_.empty())
     log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
   store_error_ = status ? "" : status.get_error().message;
+  if (is_successor_stored_) store_announced_successor();
 }
 
 // The old and the new voters together may exceed the size of the peer table.

@@ -22,6 +22,8 @@ struct MemberEnvironment {
   std::function<void(const Membership&)> publish_membership;
   // The replicas in the member's file that `membership` lacks.
   std::vector<std::string> unknown_replicas;
+  // Returns the address that the member calls. Without it, that is the one in the Membership.
+  std::function<std::string(const Member&)> find_address;
 };
 
 // Keeps a member in the newest generation that it knows of. It stores the Membership, and builds a
@@ -57,8 +59,10 @@ class GenerationManager final : public MembershipFollower {
   // While true, the replica must get no message and no command.
   bool is_suspended() const {
     return role_ == MemberRole::kSuspended || needs_rebuild_ || awaits_confirmation_ ||
-           is_takeover_paused_;
+           is_takeover_paused_ || is_log_replaced_;
   }
+  // Whether an announced successor suspends it. It then reports that it has diverged.
+  bool is_log_replaced() const { return is_log_replaced_; }
   ReplicaStatus get_status() const;
   void report_metrics(MetricSink& sink) const;
   // After an Error of poll(): the Membership under which the directory may start again, because it
@@ -101,10 +105,13 @@ class GenerationManager final : public MembershipFollower {
   // Whether the replica has accepted a takeover whose log no majority is known to have joined.
   bool has_unfinished_takeover() const;
   void review_unfinished_takeover(std::span<const MembershipReport> reports);
+  const Membership* find_announced_successor() const;
+  void store_announced_successor();
   bool is_member_of(const Membership& next) const;
   Error leave_cluster(const Membership& next);
   EntryTokens find_inheritable_tokens(const Membership& next) const;
   void offer_own_knowledge();
+  void restart_view_counter_if_high(ClockReading now);
   Status adopt_offer(ClockReading now);
   // Returns false while the replica must not act, because it would drop writes that are not saved.
   bool save_uncommitted_writes(MonotonicTime now);
@@ -138,11 +145,14 @@ class GenerationManager final : public MembershipFollower {
   // The directory was empty, and the replica has not been ready since.
   bool is_provisional_ = false;
   MonotonicTime readiness_check_time_;
+  MonotonicTime view_check_time_;
   std::optional<Membership> correction_;
   bool awaits_confirmation_ = false;  // See may_have_later_voters().
   // An unfinished takeover proceeds until this time, which the command or a discovery sets.
   MonotonicTime takeover_deadline_ = MonotonicTime::min();
   bool is_takeover_paused_ = false;
+  bool is_log_replaced_ = false;
+  bool is_successor_stored_ = false;
   // Since when a previous voter has answered with the replaced log, without serving it.
   MonotonicTime predecessor_time_ = kNever;
   bool prefers_previous_voters_ = true;

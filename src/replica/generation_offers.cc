@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/logging.h"
+#include "disk/file_util.h"
 #include "protocol/membership/membership_relation.h"
 #include "replica/generation_manager.h"
 
@@ -36,7 +38,11 @@ bool GenerationManager::handle_announcement(const MembershipReport& report) {
   }
   const LocalMember own = replica_->describe_member(membership_);
   if (!ReplicaMembershipSelector::accepts_announcement(own, report)) {
-    selector_.record_announcement(poll_time_, own, report.membership);
+    std::vector<Member> known_members = membership_.list_members();
+    if (parameters_.member.find_address) {
+      for (Member& member : known_members) member.address = parameters_.member.find_address(member);
+    }
+    selector_.record_announcement(own, report.membership, known_members);
     return false;
   }
   // Only the seal itself tells a clone's generation from one of this log. The gate asks the member
@@ -73,6 +79,7 @@ void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) 
   LocalMember own = replica_->describe_member(membership_);
   own.has_unproven_seal = has_unproven_seal();
   offer_ = selector_.evaluate_discovery(poll_time_, own, reports);
+  store_announced_successor();
   const View next_view = make_first_view(membership_.epoch, membership_.get_generation() + 1);
   // Its number shows that the member knew no generation after this one. It is undone only once
   // this log serves.
@@ -97,6 +104,34 @@ void GenerationManager::handle_discovery(std::vector<MembershipReport> reports) 
       std::ranges::all_of(membership_.learners, vouches_for_generation) &&
       std::ranges::none_of(reports, has_later_view))
     awaits_confirmation_ = false;
+}
+
+const Membership* GenerationManager::find_announced_successor() const {
+  return selector_.find_announced_successor(replica_->describe_member(membership_));
+}
+
+// Otherwise a restarted voter would serve its replaced log until the next announcement. The next
+// discovery repeats a failed step.
+void GenerationManager::store_announced_successor() {
+  const Membership* successor = find_announced_successor();
+  if (std::exchange(is_log_replaced_, successor != nullptr) != is_log_replaced_) {
+    if (is_log_replaced_) {
+      log_event(LogLevel::kError, "diverged", "{}", get_status().reason);
+    } else {
+      log_event(LogLevel::kInfo, "suspension_ended",
+                "the members that could have replaced the log answer again");
+    }
+  }
+  if (is_successor_stored_ == is_log_replaced_) return;
+  FileSystem& file_system = parameters_.file_system;
+  const std::string& directory = parameters_.directory;
+  if (successor != nullptr) {
+    is_successor_stored_ =
+        write_membership(file_system, directory, *successor, kSuccessorFileName).is_ok();
+  } else if (store_time_ == kNever && replica_->get_status().state != ReplicaState::kDiverged) {
+    const Status status = file_system.remove_file(join_path(directory, kSuccessorFileName));
+    is_successor_stored_ = !status && status.get_error().error_number != ENOENT;
+  }
 }
 
 bool GenerationManager::has_unfinished_takeover() const {

@@ -458,7 +458,8 @@ Result<bool> run_replica(const Config& config, const std::string& name,
       .wake_execution =
           std::bind_front(&ExecutionThread::announce_requests, execution_thread.get()),
       .member = {name, membership, get_supported_versions(state_machine), publish_membership,
-                 list_unknown_replicas(config, membership)},
+                 list_unknown_replicas(config, membership),
+                 [&](const Member& member) { return find_member_config(config, member).address; }},
       .fetch_peer_lineages =
           [&] { return fetch_peer_lineages(add_member_tables(config, membership), name); }};
   CIDREL_ASSIGN_OR_RETURN(const auto node, ReplicaNode::open(environment, options, [&] {

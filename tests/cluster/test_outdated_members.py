@@ -20,7 +20,7 @@ from test_salvage import flip_bit
 pytestmark = pytest.mark.release_only
 
 OLD_VOTERS, STANDBY, NEW_VOTERS = list_names(0, 1, 2), list_names(3, 4, 5), list_names(6, 7, 8)
-# A replica stops for an announced successor after 3 s, and gets an announcement every 2 s.
+# A replica gets an announcement every 2 s, and stops for it after two discoveries.
 ANNOUNCEMENT_SECONDS = 7
 
 
@@ -186,9 +186,12 @@ def replace_standby_after_takeover(start_cluster, removed_names, forgets_address
     return cluster, text
 
 
+def is_replaced(cluster, name):
+    return "accept-loss has replaced" in cluster.get_node_status(name)["reason"]
+
+
 def wait_until_replaced(cluster):
-    wait_until(lambda: all("accept-loss has replaced" in cluster.get_node_status(name)["reason"]
-                           for name in OLD_VOTERS))
+    wait_until(lambda: all(is_replaced(cluster, name) for name in OLD_VOTERS))
 
 
 def test_old_voters_stop_for_a_successor_whose_voters_they_do_not_know(start_cluster):
@@ -222,12 +225,29 @@ def test_removed_old_voters_stop_without_any_address_of_their_successor(start_cl
         cluster.config_path.write_text(text)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="no takeover records its addresses")
-def test_old_voters_stop_for_a_successor_that_has_moved_under_its_names(start_cluster):
-    cluster = start_founders(start_cluster, 3, 3)
-    cluster.wait_until_ready()
-    cluster.kill_nodes(*OLD_VOTERS, "proxy-0")
-    cluster.run_with_config("accept-loss", "--voters", ",".join(STANDBY), "--confirm-data-loss")
+def test_old_voters_stay_stopped_after_a_restart(start_cluster):
+    cluster, text = replace_standby_after_takeover(start_cluster, OLD_VOTERS)
+    try:
+        wait_until_replaced(cluster)
+        paths = [cluster.get_data_directory(name) / "membership.successor" for name in OLD_VOTERS]
+        cluster.kill_nodes(*OLD_VOTERS)
+        cluster.config_path.write_text(text)
+        cluster.kill_nodes(*NEW_VOTERS)
+        start_nodes(cluster, OLD_VOTERS)
+        assert all(is_replaced(cluster, name) for name in OLD_VOTERS)
+        # The documented step for a successor that is lost for good.
+        cluster.kill_nodes(*OLD_VOTERS)
+        for path in paths:
+            path.unlink()
+        start_nodes(cluster, OLD_VOTERS)
+        cluster.wait_until_ready(*OLD_VOTERS)
+    finally:
+        cluster.config_path.write_text(text)
+
+
+@contextlib.contextmanager
+def move_standby(cluster):
+    """Runs the standby at other addresses, and yields the only file that has those."""
     cluster.kill_nodes(*STANDBY)
     text = cluster.config_path.read_text()
     moved_path = cluster.config_path.with_name("moved.toml")
@@ -239,8 +259,35 @@ def test_old_voters_stop_for_a_successor_that_has_moved_under_its_names(start_cl
             process = stack.enter_context(subprocess.Popen(
                 [*cluster.command, "replica", "--config", moved_path, "--name", name]))
             stack.callback(process.kill)
+        yield moved_path
+
+
+def lose_old_voters(start_cluster):
+    cluster = start_founders(start_cluster, 3, 3)
+    cluster.wait_until_ready()
+    cluster.kill_nodes(*OLD_VOTERS, "proxy-0")
+    return cluster
+
+
+def test_old_voters_stop_for_a_successor_that_has_moved_under_its_names(start_cluster):
+    cluster = lose_old_voters(start_cluster)
+    cluster.run_with_config("accept-loss", "--voters", ",".join(STANDBY), "--confirm-data-loss")
+    # A later generation carries the takeover's addresses on.
+    remove_members(cluster, ["replica-2"], "--allow-absent")
+    with move_standby(cluster):
+        start_nodes(cluster, OLD_VOTERS)
+        wait_until_replaced(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it equals the takeover of a clone")
+def test_old_voters_stop_for_a_successor_that_has_moved_before_its_takeover(start_cluster):
+    cluster = lose_old_voters(start_cluster)
+    with move_standby(cluster) as moved_path:
+        command = [*cluster.command, "accept-loss", "--config", moved_path, "--voters",
+                   ",".join(STANDBY), "--confirm-data-loss"]
+        # It refuses until the moved replicas have loaded their disks.
+        wait_until(lambda: subprocess.run(command).returncode == 0)
         start_nodes(cluster, OLD_VOTERS)
         time.sleep(ANNOUNCEMENT_SECONDS)
-        if not all("accept-loss has replaced" in cluster.get_node_status(name)["reason"]
-                   for name in OLD_VOTERS):
+        if not all(is_replaced(cluster, name) for name in OLD_VOTERS):
             raise KnownIssue("the old voters have not stopped")

@@ -41,7 +41,11 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
   if (DiskStateChecker* checker = find_disk_state_checker(host))
     checker->check_replica(host, status);
   record.status = std::move(status);
-  if (record.status.state == ReplicaState::kDiverged) {
+  highest_epoch_ = std::max(highest_epoch_, get_epoch(record.status.view));
+  if (host.get_node() && host.get_node()->get_generations().is_log_replaced()) {
+    if (highest_epoch_ <= get_epoch(record.status.view))
+      world_.report_violation("{} is suspended, but no log has replaced its own", host.get_name());
+  } else if (record.status.state == ReplicaState::kDiverged) {
     world_.report_violation("{} has diverged: {}", host.get_name(), record.status.reason);
   }
   if (record.status.state == ReplicaState::kRecovering &&

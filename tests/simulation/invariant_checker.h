@@ -50,6 +50,7 @@ class InvariantChecker {
   std::map<View, DiskStateChecker> disk_states_;  // By the first view of the generation.
   VoteChecker votes_{world_};
   PerReplica<ReplicaRecord> replicas_;
+  uint64_t highest_epoch_ = 0;
   std::map<View, ViewRecord> views_;
   std::map<uint64_t, std::vector<Hash128>> committed_hashes_;  // By epoch and index.
   std::map<std::pair<uint64_t, LogIndex>, Hash128> digests_;

@@ -151,6 +151,7 @@ bool MembershipOperator::force_voters(const std::vector<HostIndex>& hosts) {
   const Membership& current = cluster_.get_membership();
   Membership forced = *plan_forced_voters(current, list_host_names(hosts),
                                           current.get_generation() + 1, random_.draw_bits());
+  for (const Member& voter : forced.voters) record_takeover_voter(voter, forced);
   for (const HostIndex host : hosts) cluster_.get_replica(host).force_membership(forced);
   const auto is_recovering = [&](HostIndex host) {
     return cluster_.get_replica(host).get_status().state == ReplicaState::kRecovering;

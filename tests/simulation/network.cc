@@ -32,6 +32,7 @@ bool Network::ActiveRule::covers_link(HostIndex source, HostIndex destination) c
 }
 
 bool Network::ActiveRule::interrupts_calls(HostIndex source, HostIndex destination) const {
+  if (drops_own_calls) return covers_link(source, destination);
   return (drops_calls || (types == kAllMessageTypes && !predicate && action != Action::kDelay)) &&
          (covers_link(source, destination) || covers_link(destination, source));
 }
@@ -58,6 +59,10 @@ RuleId Network::drop_datagrams(HostMask sources, HostMask destinations) {
                    .destinations = destinations,
                    .drops_announcements = true,
                    .predicate = [](const Message&) { return true; }});
+}
+
+RuleId Network::hide_addresses(HostMask sources, HostMask destinations) {
+  return add_rule({.sources = sources, .destinations = destinations, .drops_own_calls = true});
 }
 
 void Network::remove_rule(RuleId id) {

@@ -50,6 +50,7 @@ struct LinkRule {
   bool delays_calls = false;         // `delay` applies to each direction of a TCP exchange too.
   bool drops_calls = false;          // TCP exchanges time out, whatever `types` is.
   bool drops_announcements = false;  // Otherwise they pass exactly if a TCP exchange would.
+  bool drops_own_calls = false;      // Only the exchanges that `sources` begin time out.
   bool is_bidirectional = false;
   std::function<bool(const Message&)> predicate;
 };
@@ -74,6 +75,8 @@ class Network {
   RuleId isolate_hosts(HostMask hosts) { return partition_hosts(hosts, kAllHosts & ~hosts); }
   // As if `sources` had no address for `destinations`, whose calls they still answer.
   RuleId drop_datagrams(HostMask sources, HostMask destinations);
+  // As if `destinations` had moved: they still reach `sources`, which do not even call them.
+  RuleId hide_addresses(HostMask sources, HostMask destinations);
   // The messages that the rule held are delivered. An unknown `id` is ignored.
   void remove_rule(RuleId id);
   void remove_all_rules();

@@ -424,6 +424,18 @@ SeedResult finish_run(Cluster& cluster, Workload& workload,
           world.get_elapsed_time()};
 }
 
+// It only hears the announcements of its successor.
+void restart_replaced_leader(Cluster& cluster, ReplicaHost& leader) {
+  const auto is_suspended = [&] {
+    return leader.get_node() && leader.get_node()->get_generations().is_log_replaced();
+  };
+  if (!cluster.require("the replaced leader to be suspended", is_suspended)) return;
+  leader.crash();
+  leader.start();
+  cluster.require("the replaced leader to start", [&] { return leader.get_node() != nullptr; });
+  if (!is_suspended()) cluster.get_world().report_violation("a restart has ended a suspension");
+}
+
 // Cuts the voters off, and resumes on three learners. Every reply must survive that preceded the
 // last entry that a learner has.
 void lose_region(Cluster& cluster, Workload& workload, MembershipOperator& membership_operator) {
@@ -432,19 +444,25 @@ void lose_region(Cluster& cluster, Workload& workload, MembershipOperator& membe
   const std::vector<HostIndex> standby{learners[0].slot, learners[1].slot, learners[2].slot};
   if (!cluster.require("a leader", [&] { return cluster.find_leader() != nullptr; })) return;
   const MonotonicTime replicated_time = world.get_time();
-  const LogIndex last_index = cluster.find_leader()->get_status().last_index;
+  ReplicaHost& old_leader = *cluster.find_leader();
+  const LogIndex last_index = old_leader.get_status().last_index;
   cluster.require("a learner to have the leader's log", [&] {
     return std::ranges::any_of(standby, [&](HostIndex host) {
       return cluster.get_replica(host).get_status().commit_point >= last_index;
     });
   });
-  cluster.get_network().isolate_hosts(get_mask(standby[0]) | get_mask(standby[1]) |
-                                      get_mask(standby[2]));
+  const HostMask standby_hosts = get_mask(standby[0]) | get_mask(standby[1]) | get_mask(standby[2]);
+  const RuleId isolation = cluster.get_network().isolate_hosts(standby_hosts);
   workload.require_progress(10);
   workload.stop();
   if (world.get_random().draw_chance(0.3)) interrupt_takeover(cluster, standby);
   if (!membership_operator.force_voters(standby)) world.report_violation("accept-loss was refused");
   world.run_for(world.get_random().draw_log_uniform(10us, 200ms));
+  if (!cluster.get_membership().takeover_voters.empty() && world.get_random().draw_chance(0.5)) {
+    cluster.get_network().hide_addresses(kAllHosts & ~standby_hosts, standby_hosts);
+    cluster.get_network().remove_rule(isolation);
+    restart_replaced_leader(cluster, old_leader);
+  }
   cluster.heal();
   cluster.wait_for_convergence();
   cluster.erase_replies_after(replicated_time);

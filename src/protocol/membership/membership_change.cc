@@ -18,7 +18,8 @@ Membership begin_successor(const Membership& current) {
           .voters = current.voters,
           .learners = current.learners,
           .previous_voters = current.list_voter_slots(),
-          .removed_members = current.removed_members};
+          .removed_members = current.removed_members,
+          .takeover_voters = current.takeover_voters};
 }
 
 Result<Membership> finish_successor(const Membership& current, Membership next) {
@@ -102,6 +103,13 @@ Result<Membership> plan_forced_voters(const Membership& current,
   next.log_ids = current.log_ids;
   for (Member& voter : next.voters) voter.tokens = {};
   return next;
+}
+
+void record_takeover_voter(const Member& voter, Membership& forced) {
+  if (forced.versions.cluster < kTakeoverVotersClusterVersion) return;
+  std::vector<TakeoverVoter>& voters = forced.takeover_voters;
+  if (voters.size() == kMaxMembers) voters.erase(voters.begin());
+  voters.push_back({forced.epoch, voter.get_id(), voter.address});
 }
 
 Status check_successor(const Membership& current, const Membership& next) {

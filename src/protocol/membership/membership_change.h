@@ -21,6 +21,8 @@ Result<Membership> plan_version_change(const Membership& current, const Versions
 Result<Membership> plan_forced_voters(const Membership& current,
                                       const std::vector<std::string>& names, uint32_t generation,
                                       uint64_t random_bits);
+// For a voter of `forced` that has answered the command at `voter.address`.
+void record_takeover_voter(const Member& voter, Membership& forced);
 
 // Fails unless a seal may replace `current` with `next`.
 Status check_successor(const Membership& current, const Membership& next);

@@ -18,8 +18,10 @@ using Reports = std::span<const MembershipReport>;
 constexpr Duration kOutageTimeout = 10s;
 // A log that returns from an outage may serve for a moment before its first discovery stops it.
 constexpr Duration kTakeoverConfirmationTime = 1500ms;
-// It spans several discoveries.
-constexpr Duration kMemberSilenceTime = 3s;
+// The first discovery after an announcement may have begun before it, or have omitted members.
+constexpr uint32_t kSilentDiscoveryCount = 2;
+// A takeover needs a majority of at least three voters.
+constexpr size_t kMinAcceptorCount = 2;
 
 bool holds_point(const ReplicaLog& log, const LogPoint& point) {
   return point.index >= log.get_base_index() && point.index <= log.get_last_index() &&
@@ -207,6 +209,29 @@ std::optional<MembershipDecision> find_replaced_successor(const LocalMember& own
                   format_log_id(own_id), successor->log.name)};
 }
 
+bool replaces_own_log(const LocalMember& own, const Membership& announced) {
+  return !own.is_blank() && announced.epoch > std::max(get_epoch(own.view), own.membership.epoch) &&
+         descends_from_log(announced, own.lineage.get_stable_id());
+}
+
+// A clone has the names and IDs of `known_members`, and has taken over at other addresses.
+bool may_be_clone(const Membership& announced, uint64_t own_epoch,
+                  std::span<const Member> known_members) {
+  const auto has_taken_over = [&](const Member& known) {
+    return std::ranges::any_of(announced.takeover_voters, [&](const TakeoverVoter& voter) {
+      return voter.replaced_epoch >= own_epoch && voter.member_id == known.get_id() &&
+             voter.address == known.address;
+    });
+  };
+  const auto is_announced_voter = [&](const Member& known) {
+    return announced.find_voter_index(known.name) &&
+           announced.find_member(known.name)->get_id() == known.get_id();
+  };
+  return std::cmp_less(std::ranges::count_if(known_members, has_taken_over), kMinAcceptorCount) &&
+         2 * std::ranges::count_if(known_members, is_announced_voter) >=
+             std::ssize(announced.voters);
+}
+
 }  // namespace
 
 bool contradicts_seal(const Membership& membership, const ReplicaLog& log, View commit_view) {
@@ -245,44 +270,44 @@ bool ReplicaMembershipSelector::accepts_announcement(const LocalMember& own,
          belongs_to_log(own, own.lineage.get_stable_id(), report);
 }
 
-void ReplicaMembershipSelector::record_announcement(MonotonicTime now, const LocalMember& own,
-                                                    const Membership& announced) {
-  const auto known_count = std::ranges::count_if(announced.voters, [&](const Member& voter) {
-    const Member* known = own.membership.find_member(voter.name);
-    return known != nullptr && known->get_id() == voter.get_id();
-  });
-  // A clone has the members' names and IDs.
-  if (!unknown_successor_ && !own.is_blank() && announced.epoch > get_epoch(own.view) &&
-      descends_from_log(announced, own.lineage.get_stable_id()) &&
-      2 * known_count < std::ssize(announced.voters)) {
-    unknown_successor_ = {now, announced};
+void ReplicaMembershipSelector::record_announcement(const LocalMember& own,
+                                                    const Membership& announced,
+                                                    std::span<const Member> known_members) {
+  if (!announced_successor_ && replaces_own_log(own, announced) &&
+      !may_be_clone(announced, get_epoch(own.view), known_members)) {
+    announced_successor_ = {announced};
   }
 }
 
-std::optional<MembershipDecision> ReplicaMembershipSelector::find_unknown_successor(
-    MonotonicTime now, const LocalMember& own, Reports reports) {
-  // An answer of release 0.4.0 names nobody.
-  if (std::ranges::any_of(reports, lacks_reported_log)) unknown_successor_.reset();
-  if (!unknown_successor_) return std::nullopt;
+const Membership* ReplicaMembershipSelector::find_announced_successor(
+    const LocalMember& own) const {
+  return announced_successor_ && announced_successor_->discovery_count >= kSilentDiscoveryCount &&
+                 replaces_own_log(own, announced_successor_->membership)
+             ? &announced_successor_->membership
+             : nullptr;
+}
+
+void ReplicaMembershipSelector::restore_announced_successor(Membership successor) {
+  announced_successor_ = {.membership = std::move(successor),
+                          .discovery_count = kSilentDiscoveryCount};
+}
+
+void ReplicaMembershipSelector::review_announced_successor(const LocalMember& own,
+                                                           Reports reports) {
+  if (!announced_successor_) return;
+  auto& [successor, answered_members, discovery_count] = *announced_successor_;
+  // An answer of release 0.4.0 names nobody. Nor does that of a stalled peer, so it ends no
+  // suspension.
+  const bool has_unnamed_answer =
+      discovery_count < kSilentDiscoveryCount && std::ranges::any_of(reports, lacks_reported_log);
   for (const MembershipReport& report : reports) {
-    if (own.membership.find_member(report.log.name))
-      unknown_successor_->answered_members.insert(report.log.name);
+    if (own.membership.find_member(report.log.name)) answered_members.insert(report.log.name);
   }
-  if (now < unknown_successor_->time + kMemberSilenceTime) return std::nullopt;
-  const UnknownSuccessor successor = *std::exchange(unknown_successor_, std::nullopt);
-  // A takeover needs two members.
-  if (successor.membership.epoch <= get_epoch(own.view) ||
-      successor.answered_members.size() + 2 > own.membership.list_members().size()) {
-    return std::nullopt;
+  discovery_count = std::min(discovery_count + 1, kSilentDiscoveryCount);
+  if (has_unnamed_answer || !replaces_own_log(own, successor) ||
+      answered_members.size() + kMinAcceptorCount > own.membership.list_members().size()) {
+    announced_successor_.reset();
   }
-  return MembershipDecision{
-      Action::kStop,
-      {successor.membership},
-      fmt::format("{} announce that accept-loss has replaced log_id {:?}, and this replica's file "
-                  "lacks them. Add their tables and restart it; if they are a clone, stop them "
-                  "first",
-                  fmt::join(list_member_names(successor.membership.voters), ", "),
-                  format_log_id(own.lineage.id))};
 }
 
 std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
@@ -318,7 +343,7 @@ std::optional<MembershipDecision> ReplicaMembershipSelector::evaluate_discovery(
   }
   if (auto decision = find_replaced_successor(own, own_id, reports)) return decision;
   if (auto decision = find_forked_log(own, reports)) return decision;
-  if (auto decision = find_unknown_successor(now, own, reports)) return decision;
+  review_announced_successor(own, reports);
   const bool is_in_use = now - kOutageTimeout < serving_time_ || is_log_in_use(reports, own_id);
   if (auto decision = find_sibling_takeover(now, own, is_in_use, reports)) return decision;
   if (!current->log.is_serving) return std::nullopt;

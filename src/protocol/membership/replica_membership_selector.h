@@ -48,13 +48,20 @@ struct MembershipDecision {
 //
 // Anyone with the key can announce, such as a copy of the cluster that still has the learners'
 // addresses. So an announcement only moves a member forward within its log. It leaves that log
-// only for what a discovery finds at the addresses that it has itself. The one exception stops
-// it: a successor of unknown voters, while the members that could have taken over are silent.
+// only for what a discovery finds at the addresses that it has itself. The one exception suspends
+// it: a successor that is no clone of its members, while those that could have taken over are
+// silent.
 class ReplicaMembershipSelector {
  public:
   static bool accepts_announcement(const LocalMember& own, const MembershipReport& report);
   // For an announcement that it does not accept. A discovery of all members must follow.
-  void record_announcement(MonotonicTime now, const LocalMember& own, const Membership& announced);
+  // `known_members` are the member's own peers, with the addresses that it calls.
+  void record_announcement(const LocalMember& own, const Membership& announced,
+                           std::span<const Member> known_members);
+  // Returns the announced successor for which the member must take no part in its log, or null.
+  const Membership* find_announced_successor(const LocalMember& own) const;
+  // For a result of that function from before a restart.
+  void restore_announced_successor(Membership successor);
   // `reports` are the answers to a discovery, and the member's own report from its start.
   std::optional<MembershipDecision> evaluate_discovery(MonotonicTime now, const LocalMember& own,
                                                        std::span<const MembershipReport> reports);
@@ -62,14 +69,14 @@ class ReplicaMembershipSelector {
   bool record_service(MonotonicTime now, bool is_serving);
 
  private:
-  struct UnknownSuccessor {
-    MonotonicTime time;
+  struct AnnouncedSuccessor {
     Membership membership;
-    std::set<std::string> answered_members;  // Since `time`.
+    std::set<std::string> answered_members;  // Since the announcement.
+    uint32_t discovery_count = 0;
   };
 
-  std::optional<MembershipDecision> find_unknown_successor(
-      MonotonicTime now, const LocalMember& own, std::span<const MembershipReport> reports);
+  void review_announced_successor(const LocalMember& own,
+                                  std::span<const MembershipReport> reports);
   std::optional<MembershipDecision> find_sibling_takeover(
       MonotonicTime now, const LocalMember& own, bool is_in_use,
       std::span<const MembershipReport> reports);
@@ -83,7 +90,7 @@ class ReplicaMembershipSelector {
   MonotonicTime predecessor_time_ = kNever;  // Since when a log that its own replaces has served.
   // Since when its log has served in a generation that lacks the member's unproven seal.
   MonotonicTime refutation_time_ = kNever;
-  std::optional<UnknownSuccessor> unknown_successor_;
+  std::optional<AnnouncedSuccessor> announced_successor_;
 };
 
 // Whether the entries that `log` has committed in `commit_view` rule out the seal of `membership`.

@@ -43,6 +43,8 @@ Status Membership::validate() const {
     return make_error("a cluster has at most {} members", kMaxMembers);
   if (removed_members.size() > kMaxMembers)
     return make_error("{} removed members exceed {}", removed_members.size(), kMaxMembers);
+  if (takeover_voters.size() > kMaxMembers)
+    return make_error("{} takeover voters exceed {}", takeover_voters.size(), kMaxMembers);
   constexpr uint64_t kMaxEpoch = uint64_t{1} << (61 - kEpochShift);
   if (first_leader >= voters.size() || epoch < get_epoch(first_view) || epoch > kMaxEpoch ||
       first_view != make_first_view(get_epoch(first_view), get_generation())) {
@@ -66,6 +68,8 @@ std::vector<std::string> list_member_names(const std::vector<Member>& members) {
 }
 
 Bytes encode_membership(const Membership& membership) {
+  if (!membership.takeover_voters.empty())
+    return encode_values(membership, membership.removed_members, membership.takeover_voters);
   return membership.removed_members.empty() ? encode_values(membership)
                                             : encode_values(membership, membership.removed_members);
 }
@@ -75,6 +79,7 @@ std::optional<Membership> decode_membership(ByteView bytes) {
   ByteReader reader(bytes);
   if (reader.read(membership) && !reader.get_remainder().empty())
     reader.read(membership.removed_members);
+  if (reader.is_ok() && !reader.get_remainder().empty()) reader.read(membership.takeover_voters);
   if (!reader.is_ok() || !reader.get_remainder().empty() || !membership.validate())
     return std::nullopt;
   return membership;

@@ -26,6 +26,7 @@ struct Versions {
 // Of a cluster that release 0.4.0 has founded or restored.
 inline constexpr uint32_t kFirstFoundingClusterVersion = 2;
 inline constexpr uint32_t kRemovedMembersClusterVersion = 3;
+inline constexpr uint32_t kTakeoverVotersClusterVersion = 3;
 
 // Random values that a replica keeps until it may have forgotten a vote. If they still equal those
 // in a seal, the replica has not acted in the seal's successor. 0 matches nothing.
@@ -50,6 +51,14 @@ struct Member {
   uint64_t get_id() const { return added_view.value + slot; }
 };
 
+// A member that `accept-loss --voters` has made a voter, and the address at which it answered.
+struct TakeoverVoter {
+  uint64_t replaced_epoch = 0;
+  uint64_t member_id = 0;
+  std::string address;
+  CIDREL_FIELDS(replaced_epoch, member_id, address)
+};
+
 // One generation. It is a fact once its seal has committed, so any member may pass it on. Every
 // release must decode it, so a further field needs a cluster version.
 struct Membership {
@@ -67,6 +76,9 @@ struct Membership {
   // Those that may still serve a log which an accepted loss has replaced. The members keep
   // reporting to their addresses. It is empty before kRemovedMembersClusterVersion.
   std::vector<Member> removed_members;
+  // Of the newest takeovers. They tell a successor that has moved since from a clone, whose
+  // takeover ran at other addresses. It is empty before kTakeoverVotersClusterVersion.
+  std::vector<TakeoverVoter> takeover_voters;
 
   uint32_t get_generation() const { return cidrel::get_generation(first_view); }
   uint32_t get_voter_count() const { return static_cast<uint32_t>(voters.size()); }
@@ -85,7 +97,7 @@ struct Membership {
 };
 
 std::vector<std::string> list_member_names(const std::vector<Member>& members);
-// Unlike encode_values(), it includes `removed_members`, if there are any.
+// Unlike encode_values(), it includes `removed_members` and `takeover_voters`, if there are any.
 Bytes encode_membership(const Membership& membership);
 // Returns nothing unless `bytes` encode a valid Membership.
 std::optional<Membership> decode_membership(ByteView bytes);

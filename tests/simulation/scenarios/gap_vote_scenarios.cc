@@ -1,5 +1,7 @@
 // A replica acknowledges entries after a gap, and must keep them and its own log.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/logging.h"
 #include "node/fault_injector.h"
 #include "protocol/membership/membership_change.h"
@@ -130,6 +132,21 @@ TEST_P(GapVoteScenario, TransferSkipsAHistoryGapAfterTheEntriesThatItHolds) {
   wait_until("the end of the gap", [&] { return !has_gap(2); });
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 2305);
   EXPECT_GT(count_missing_entries(2), 0u);
+}
+
+TEST_P(GapVoteScenario, KnownIssueRebootedReplicaVotesOnlyAfterItsFetch) {
+  start_cluster_with_trimmed_log();
+  get_replica(2).lose_power();
+  const RuleId rule = drop_calls_of_replica_2();
+  get_replica(2).start();
+  wait_until("the registration",
+             [&] { return get_replica(2).get_status().disk_state == DiskState::kRegistered; });
+  get_replica(1).crash();
+  const Attempt& write = send_command(0, {"LEDGER.CREDIT", "waiting", "alice", "1"});
+  world_.run_for(300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap(2) && write.is_finished), "has_gap");
+  get_network().remove_rule(rule);
+  commit_credits(0, "alice", 1);
 }
 
 TEST_P(GapVoteScenario, EntriesAreAcknowledgedOnlyOnceDurable) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "config/release.h"
 #include "protocol/membership/membership_change.h"
 #include "simulation/scenarios/abandoned_writes.h"
 #include "simulation/scenarios/membership_scenario.h"
@@ -56,6 +57,15 @@ class LineageScenario : public MembershipScenario {
 
   void commit_version_change() {
     commit_change(*plan_version_change(cluster_->get_membership(), Versions{}));
+  }
+
+  void advance_view(View view) {
+    ReplicaHost& host = get_replica(1);
+    Bytes buffer;
+    host.get_node()->handle_message(
+        host.read_clock(), PeerId{0},
+        encode_message(ViewChangeLog{.view = view}, host.get_status().lineage.id, buffer));
+    wait_for_leader_after(view - 1);
   }
 
   void replace_disks(std::initializer_list<HostIndex> hosts) {
@@ -249,16 +259,30 @@ TEST_P(TwoLossesScenario, ExactlyOneOfTwoServingLogsStops) {
   EXPECT_THAT(count_in_regions(), testing::UnorderedElementsAre(0, 3));
 }
 
+TEST_P(LineageScenario, LeaderRestartsAHighViewCounter) {
+  verifies_history_ = false;
+  options_.versions.cluster = kMaxClusterVersion;
+  start_with_learners(1);
+  for (const uint32_t generation : {2, 3}) {
+    // The second seal must also commit and be entered without one voter.
+    if (generation == 3) get_replica(2).crash();
+    advance_view(make_first_view(0, generation) - 100);
+    wait_for_leader_after(make_first_view(0, generation));
+    commit_credits(0, "account", 1);
+  }
+  get_replica(2).start();
+  wait_for_convergence();
+  for (const HostIndex host : {0, 1, 2, 3})
+    EXPECT_EQ(get_replica(host).get_membership().get_generation(), 3);
+  EXPECT_EQ(count_probe_hits("membership.entered_incomplete"), 0u);
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, 5);
+}
+
+// Before cluster version 3.
 TEST_P(LineageScenario, KnownIssueViewCounterOverflowsIntoTheGeneration) {
   verifies_history_ = false;
   start_with_learners(0);
-  const View last_view = make_first_view(0, 1) - 1;
-  Bytes buffer;
-  get_replica(1).get_node()->handle_message(
-      get_replica(1).read_clock(), PeerId{0},
-      encode_message(ViewChangeLog{.view = last_view}, get_replica(1).get_status().lineage.id,
-                     buffer));
-  wait_for_leader_after(last_view - 1);
+  advance_view(make_first_view(0, 1) - 1);
   wait_for_convergence();
   move_leadership_to(2);
   EXPECT_NONFATAL_FAILURE(
@@ -641,6 +665,58 @@ TEST_P(LineageScenario, ReplicaThatAloneAcceptedATakeoverReturnsToTheServingLog)
   wait_until("replica 3 to have the last credit",
              [&] { return get_replica(3).get_status().commit_position == Position{4}; });
   EXPECT_EQ(get_replica(3).get_status().lineage.id, get_replica(0).get_status().lineage.id);
+}
+
+// After its takeover, the standby moves: it reaches the old voters, which no longer reach it.
+class MovedSuccessorScenario : public LineageScenario {
+ protected:
+  void take_over_and_move() {
+    verifies_history_ = false;
+    options_.versions.cluster = kTakeoverVotersClusterVersion;
+    start_with_learners(3);
+    get_network().isolate_hosts(get_replica_mask(0, 1, 2) | get_proxy_mask(0));
+    ASSERT_TRUE(operator_->force_voters({3, 4, 5}));
+    world_.run_for(2s);
+    get_network().remove_all_rules();
+    get_network().hide_addresses(get_replica_mask(0, 1, 2) | get_proxy_mask(0),
+                                 get_replica_mask(3, 4, 5) | get_proxy_mask(1));
+    world_.run_for(3s);
+  }
+
+  void expect_stopped_voters() {
+    for (const HostIndex host : {0, 1, 2}) expect_stopped_replica(host, "accept-loss has replaced");
+  }
+
+  void restart_voters() {
+    for (const HostIndex host : {0, 1, 2}) get_replica(host).lose_power();
+    for (const HostIndex host : {0, 1, 2}) get_replica(host).start();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, MovedSuccessorScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(MovedSuccessorScenario, OldVotersStayStoppedAfterARestartWithoutAnAnnouncement) {
+  take_over_and_move();
+  expect_stopped_voters();
+  get_network().isolate_hosts(get_replica_mask(0, 1, 2) | get_proxy_mask(0));
+  restart_voters();
+  EXPECT_THAT(call_command(0, {"LEDGER.CREDIT", "late", "account", "1"}).status,
+              testing::StartsWith("-"));
+  expect_stopped_voters();
+}
+
+TEST_P(MovedSuccessorScenario, OldVotersJoinOnceTheyReachTheSuccessor) {
+  take_over_and_move();
+  restart_voters();
+  get_network().remove_all_rules();
+  wait_for_convergence();
+  commit_change(*operator_->plan_voters({0, 1, 2}));
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "account"}).balance, 3);
+  for (const HostIndex host : {0, 1, 2}) {
+    EXPECT_THAT(get_replica(host).get_disk().list_files(),
+                testing::Not(testing::Contains(HasSubstr(kSuccessorFileName))));
+  }
 }
 
 // Replicas 3 and 4 accept a takeover, and do not meet. The previous voters then resume.

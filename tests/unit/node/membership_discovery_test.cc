@@ -6,6 +6,7 @@
 #include "config/secrets.h"
 #include "net/rpc_server.h"
 #include "node/admin_client.h"
+#include "node/membership_wait.h"
 #include "support/temporary_directory.h"
 
 namespace cidrel {
@@ -23,13 +24,18 @@ class MembershipDiscoveryTest : public testing::Test {
     Bytes answer = encode_values(
         Membership{.first_view = make_first_view(0, generation), .voters = {{"replica-0"}}},
         ReportedLog{.name = name, .has_unproven_seal = has_unproven_seal});
-    RpcServer& server = *servers_.emplace_back(
-        *RpcServer::create(*SocketAddress::resolve("127.0.0.1:0"), load_keys()));
+    RpcServer& server = add_server();
     server.register_method(kMembershipMethod, [answer](ByteView) { return answer; });
     server.start();
+  }
+
+  RpcServer& add_server() {
+    RpcServer& server = *servers_.emplace_back(
+        *RpcServer::create(*SocketAddress::resolve("127.0.0.1:0"), load_keys()));
     config_.replicas.resize(servers_.size());
-    config_.replicas.back().name = name;
+    config_.replicas.back().name = fmt::format("replica-{}", servers_.size() - 1);
     config_.replicas.back().address = server.get_local_address().to_string();
+    return server;
   }
 
   // Returns the generation that an operator's command finds, or 0.
@@ -61,6 +67,22 @@ TEST_F(MembershipDiscoveryTest, CommandPrefersAnUnprovenSealToTheGuessOfAnEmptyF
   start_replica(0, /*has_unproven_seal=*/false);
   start_replica(2, /*has_unproven_seal=*/true);
   EXPECT_EQ(discover_generation(), 2U);
+}
+
+TEST_F(MembershipDiscoveryTest, LoadingReplicaIsRecognizedByItsErrorNumber) {
+  add_server().refuse_calls("any reason");
+  // As release 0.4.0 does.
+  add_server().refuse_calls(
+      "replica-1 is not a member, or reaches none; it waits for `cidrel member add replica-1`");
+  RpcServer& waiting_server = add_server();
+  waiting_server.set_caller_check([](std::string_view, KeyScope, ByteView) {
+    return Status(Error{"it is starting", kMembershipWaitError});
+  });
+  waiting_server.start();
+  RpcClient client(load_keys());
+  std::vector<std::string> loading_names;
+  EXPECT_TRUE(fetch_membership_reports(client, config_, 1min, {}, &loading_names).empty());
+  EXPECT_THAT(loading_names, testing::ElementsAre("replica-0"));
 }
 
 TEST_F(MembershipDiscoveryTest, StartingNodeIgnoresAnUnprovenSeal) {

@@ -130,21 +130,63 @@ TEST_F(ReplicaMembershipSelectorTest, LearnerOfARenewedLogWaitsForItsOwnSuccesso
   EXPECT_FALSE(selector_.evaluate_discovery(now_, own, {&takeover, 1}));
 }
 
-TEST_F(ReplicaMembershipSelectorTest, StopsForUnknownAnnouncedVotersOnlyIfTwoMembersAreSilent) {
-  const auto announce_and_discover = [&](const Membership& announced, size_t answer_count) {
+class AnnouncedSuccessorTest : public ReplicaMembershipSelectorTest {
+ protected:
+  // Returns whether the member is suspended after a discovery that `answer_count` members answer.
+  bool discover_members(size_t answer_count) {
     std::vector<MembershipReport> reports(answer_count, make_own_report());
     for (size_t index = 0; index < answer_count; ++index)
       reports[index].log.name = membership_.list_members()[index].name;
-    selector_.record_announcement(now_, describe_member(), announced);
     EXPECT_EQ(evaluate_discovery(reports), std::nullopt);
-    now_ += 4s;
-    return evaluate_discovery({make_own_report()});
-  };
-  Membership announced = make_takeover_report(true).membership;
-  EXPECT_EQ(announce_and_discover(announced, 1), std::nullopt);  // A clone has the same names.
-  for (Member& voter : announced.voters) voter.name += "-new";
-  EXPECT_EQ(announce_and_discover(announced, 3), std::nullopt);
-  EXPECT_EQ(announce_and_discover(announced, 2), Action::kStop);
+    return selector_.find_announced_successor(describe_member()) != nullptr;
+  }
+
+  bool announce_and_discover(size_t answer_count) {
+    selector_ = {};
+    selector_.record_announcement(describe_member(), announced_, membership_.list_members());
+    EXPECT_FALSE(discover_members(answer_count));
+    return discover_members(1);
+  }
+
+  Membership announced_ = make_takeover_report(true).membership;
+};
+
+TEST_F(AnnouncedSuccessorTest, UnknownVotersSuspendOnlyWhileTwoMembersAreSilent) {
+  EXPECT_FALSE(announce_and_discover(1));  // A clone has the same names.
+  for (Member& voter : announced_.voters) voter.name += "-new";
+  EXPECT_FALSE(announce_and_discover(3));
+  EXPECT_TRUE(announce_and_discover(2));
+  EXPECT_FALSE(discover_members(3));
+}
+
+TEST_F(AnnouncedSuccessorTest, KnownVotersSuspendOnlyAfterAFinishedTakeoverAtTheirAddresses) {
+  for (const Member& voter : announced_.voters)
+    announced_.takeover_voters.push_back({0, voter.get_id(), "clone"});
+  announced_.takeover_voters[0].address = membership_.voters[0].address;
+  EXPECT_FALSE(announce_and_discover(1));
+  announced_.takeover_voters[1].address = membership_.voters[1].address;
+  EXPECT_TRUE(announce_and_discover(1));
+  announced_.epoch = 0;
+  EXPECT_FALSE(announce_and_discover(1));
+}
+
+TEST_F(AnnouncedSuccessorTest, CloneInheritsTheTakeoverThatBeganTheOwnEpoch) {
+  for (const Member& voter : announced_.voters)
+    announced_.takeover_voters.push_back({0, voter.get_id(), voter.address});
+  announced_.epoch = 2;
+  LocalMember own = describe_member();
+  own.view = make_first_view(1, 1);
+  selector_.record_announcement(own, announced_, membership_.list_members());
+  const MembershipReport report = make_own_report();
+  for (int count = 0; count < 2; ++count)
+    EXPECT_FALSE(selector_.evaluate_discovery(now_, own, {&report, 1}));
+  EXPECT_EQ(selector_.find_announced_successor(own), nullptr);
+}
+
+TEST_F(AnnouncedSuccessorTest, AnswerOfAStalledPeerEndsNoSuspension) {
+  selector_.restore_announced_successor(announced_);
+  EXPECT_EQ(evaluate_discovery({make_own_report(), {membership_}}), std::nullopt);
+  EXPECT_NE(selector_.find_announced_successor(describe_member()), nullptr);
 }
 
 TEST_F(ReplicaMembershipSelectorTest, LoneAcceptorDiscardsOnlyEntriesOfTheServingLog) {
@@ -216,6 +258,26 @@ TEST_F(ReplicaMembershipSelectorTest, NodeWithoutALogPrefersAServingLogThatIsAhe
   EXPECT_EQ(choose_current_report(reports), &reports.back());
   original.view = make_first_view(0, 1);
   EXPECT_EQ(choose_current_report(reports), &reports.front());
+}
+
+TEST_F(ReplicaMembershipSelectorTest, StartingProxyDiscoversBeforeItFollowsAnAnnouncedRenewal) {
+  Membership membership{.voters = membership_.voters};
+  std::vector<LogId> replaced_ids;
+  ProxyMembershipSelector selector(
+      membership, [] { return ProxyMembershipSelector::ProxyLog{}; },
+      [&](const Membership& next) { membership = next; },
+      [&](LogId id) { replaced_ids.push_back(id); });
+  MembershipReport renewal = make_renewed_report(15);
+  renewal.membership = membership_;
+  renewal.log.view = make_first_view(0, 1) + 2;
+  MembershipReport original = make_own_report();
+  original.membership = make_membership(2, {kOriginalId});
+  original.log.view = make_first_view(0, 2);
+  original.log.has_served_recently = true;
+  EXPECT_FALSE(selector.handle_announcement(renewal));
+  selector.handle_discovery({renewal, original});
+  EXPECT_EQ(membership.get_generation(), 2);
+  EXPECT_TRUE(replaced_ids.empty());
 }
 
 TEST(ProxyMembershipSelectorTest, EpochOfAnotherLogDoesNotHideALaterGeneration) {
