@@ -245,9 +245,17 @@ bool ReplicaHost::has_outdated_member_id() const {
     const Member* member = membership.find_member(get_name());
     return member == nullptr || own == nullptr || own->get_id() != member->get_id();
   };
+  // An emptied disk may have published an abandoned generation as the newest one again.
+  const auto is_resumed_voter_without_member = [&](const Host* host) {
+    return host != nullptr && host->is_running() &&
+           (environment_.abandoned_hosts & host->get_host_mask()) == 0 &&
+           host->get_membership().find_voter_index(host->get_name()) &&
+           lacks_member(host->get_membership());
+  };
   return lacks_member(environment_.membership) ||
          ((environment_.abandoned_hosts & get_host_mask()) != 0 &&
-          lacks_member(environment_.abandoned_membership));
+          (lacks_member(environment_.abandoned_membership) ||
+           std::ranges::any_of(environment_.hosts, is_resumed_voter_without_member)));
 }
 
 void ReplicaHost::handle_fatal_error(const Error& error) {
