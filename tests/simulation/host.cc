@@ -1,5 +1,6 @@
 #include "simulation/host.h"
 
+#include "base/call_cancellation.h"
 #include "node/fault_injector.h"
 #include "node/membership_discovery.h"
 
@@ -20,18 +21,22 @@ Membership make_founders(uint32_t replica_count) {
 Host::Host(HostEnvironment& environment, HostIndex index)
     : environment_(environment),
       world_(environment.world),
-      rpc_client_(world_.get_scheduler(), environment.rpc_servers,
-                  [this](ReplicaIndex replica) {
-                    const Host* peer = environment_.hosts.at(replica);
-                    if (environment_.network.is_cut(index_, replica)) {
-                      // A task runs at one instant, so its later calls would not see the cut end.
-                      Scheduler& scheduler = world_.get_scheduler();
-                      scheduler.add_blocking_time(
-                          std::max<Duration>(scheduler.take_blocking_time(), kPeerCallTimeout));
-                    }
-                    return peer && !is_crashing_ && !peer->is_paused() &&
-                           environment_.network.can_connect(index_, replica);
-                  }),
+      rpc_client_(
+          world_.get_scheduler(), environment.rpc_servers,
+          [this](ReplicaIndex replica) {
+            const Host* peer = environment_.hosts.at(replica);
+            if (environment_.network.is_cut(index_, replica)) {
+              // A task runs at one instant, so its later calls would not see the cut end.
+              Scheduler& scheduler = world_.get_scheduler();
+              // Nor can it see a cancellation that begins during the call.
+              const Duration timeout = CallCancellation::is_call_cancelled()
+                                           ? CallCancellation::kCheckInterval
+                                           : Duration(kPeerCallTimeout);
+              scheduler.add_blocking_time(std::max(scheduler.take_blocking_time(), timeout));
+            }
+            return peer && !is_crashing_ && !peer->is_paused() &&
+                   environment_.network.can_connect(index_, replica);
+          }),
       index_(index),
       name_(get_host_name(index)),
       peer_id_{index < kMaxReplicas ? index : index + kMaxHosts} {

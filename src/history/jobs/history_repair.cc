@@ -5,6 +5,7 @@
 #include "base/call_cancellation.h"
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/replica_names.h"
 #include "history/jobs/orphan_store.h"
 #include "protocol/types/command_compression.h"
 
@@ -459,8 +460,8 @@ void HistoryRepair::prefer_peer(ReplicaIndex peer) { preferred_peer_ = peer; }
 void HistoryRepair::set_live_peers(const std::vector<ReplicaIndex>& peers) {
   uint64_t live_mask = 0;
   for (const ReplicaIndex peer : peers) live_mask |= uint64_t{1} << peer;
-  silent_mask_ = peers.empty() ? 0 : ~live_mask;
-  timed_out_mask_ = 0;
+  const uint64_t silent_mask = peers.empty() ? 0 : ~live_mask;
+  timed_out_mask_ &= silent_mask_.exchange(silent_mask) & silent_mask;
 }
 
 std::vector<ReplicaIndex> HistoryRepair::order_peers(uint64_t silent_mask) const {
@@ -582,6 +583,11 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
   for (const ReplicaIndex peer : peers) {
     const bool is_silent = (silent_mask >> peer & 1) != 0;
     if (is_silent && !oldest_positions.empty() && is_within_limit(options_, retention_bytes)) break;
+    // Otherwise each gap of a state transfer would take another timeout.
+    if (((silent_mask_ & timed_out_mask_) >> peer & 1) != 0) {
+      failure = make_system_error(ETIMEDOUT, "{} does not answer", describe_replica(peer));
+      continue;
+    }
     auto page = read_history_from_replica(client_, peer, request);
     if (!page && page.get_error().error_number == ETIMEDOUT) {
       timed_out_mask_ |= uint64_t{1} << peer;

@@ -136,7 +136,7 @@ class HistoryRepair {
   const PeerList peers_;
   std::atomic<ReplicaIndex> preferred_peer_ = kMaxReplicas;  // None at first.
   std::atomic<uint64_t> silent_mask_ = 0;                    // By ReplicaIndex.
-  // The peers whose last read since set_live_peers() has timed out.
+  // The peers whose last read has timed out. set_live_peers() keeps those that remain silent.
   std::atomic<uint64_t> timed_out_mask_ = 0;
   std::atomic<uint64_t> lost_count_ = 0;
   const HistoryOptions options_;

@@ -297,6 +297,34 @@ TEST_F(HistoryTest, StagingSkipsAMajoritysGapWhichIsLostOnlyWhenEveryPeerLacksIt
   EXPECT_TRUE(wait_until([&] { return get_history(2).is_lost({500}); }));
 }
 
+TEST_F(HistoryTest, StagingWaitsOnlyOnceForASilentPeerDespiteManyGaps) {
+  // Without peers, the repair of replica 0 makes no calls.
+  replicas[0].peer_list = PeerList(0, 1);
+  ASSERT_TRUE(open_replica(0) && open_replica(2));
+  for (uint64_t position = 100; position <= 1000; position += 100) {
+    transfer_state(0, position - 50);
+    ASSERT_TRUE(commit_checkpoint(0, position));
+  }
+  int call_count = 0;
+  servers.get_server(1).register_method(kHistoryReadMethod, [&](ByteView) -> Result<Bytes> {
+    ++call_count;
+    return make_system_error(ETIMEDOUT, "the peer is paused");
+  });
+  ASSERT_TRUE(wait_until([&] {
+    get_history(2).set_live_peers({0});
+    const Result<bool> is_staged = get_history(2).stage_through({1000}, /*epoch=*/0, /*source=*/0);
+    return is_staged && *is_staged;
+  }));
+  EXPECT_EQ(get_history(2).get_staging_gap_end(), Position{950});
+  EXPECT_EQ(call_count, 1);
+
+  // A peer whose heartbeats have returned is asked again.
+  transfer_state(0, 1050);
+  get_history(2).set_live_peers({0, 1});
+  ASSERT_TRUE(stage_through(*this, 2, 1050));
+  EXPECT_GT(call_count, 1);
+}
+
 // Replicas 0 and 1 have skipped the positions 101 to 500, and replica 2 is at position 100.
 class SkippedRangeTest : public HistoryTest {
  protected:
