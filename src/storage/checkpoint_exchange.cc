@@ -79,7 +79,7 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
     // While execution goes on, every checkpoint is out of date by the time that it has arrived.
     const bool is_first_round =
         !transfer_.is_active() || transfer_.get_progress().finished_round_count == 0;
-    is_replacing_ = true;
+    is_replacing_ = needs_execution_pause_ = true;
     is_repairing_ = state.is_repairing;
     is_pausing_ |= is_repairing_;
     // The timeouts of unreachable learners must not delay a transfer from a peer.
@@ -101,6 +101,7 @@ void CheckpointExchange::run_maintenance(MonotonicTime now, const LocalState& st
   for (const CheckpointFile& file : source_.take_reported_files())
     scrubber_.report_suspected_damage(file);
   scrubber_.start_due_work(now);
+  if (needs_execution_pause_) needs_execution_pause_ = !scrubber_.list_damaged_names().empty();
   if (is_replacing_ && transfer_.get_progress().finished_round_count > 0 &&
       now >= next_pause_time_) {
     CIDREL_PROBE("scrubber.execution_paused");

@@ -76,6 +76,8 @@ class CheckpointExchange {
 
   // While this is true, the caller executes nothing.
   bool is_pausing_execution() const { return is_pausing_; }
+  // True from the start of a replacement until no file is damaged, also between two attempts.
+  bool needs_execution_pause() const { return needs_execution_pause_; }
   // Whether a file is damaged, and the latest attempts to copy it and to replace the checkpoint
   // have both failed.
   bool has_exhausted_peers() const;
@@ -105,6 +107,7 @@ class CheckpointExchange {
   bool is_replacing_ = false;
   bool is_repairing_ = false;  // See LocalState.
   bool is_pausing_ = false;
+  bool needs_execution_pause_ = false;
   MonotonicTime pause_end_time_;
   MonotonicTime next_pause_time_;
   // Set while staged files may exist that no transfer uses.

@@ -47,6 +47,7 @@ class StorageEngine final : public Application, private CommitObserver {
   bool execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) override;
   bool accepts_payload(ByteView payload) const override;
   uint64_t get_wait_progress() const override;
+  bool needs_execution_pause() const override { return exchange_.needs_execution_pause(); }
   void commit(LogIndex index, View view) override;
   void roll_back(LogIndex index) override;
   CheckpointPoint get_checkpoint() const override { return checkpointer_.get_checkpoint(); }

@@ -91,6 +91,7 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   }
   if (const std::optional<View> view = run_election(activity.is_lagging)) return view;
   if (const std::optional<View> view = hand_over_if_backlogged(activity.is_leading)) return view;
+  if (const std::optional<View> view = hand_over_before_pause(activity.is_leading)) return view;
   // A new leader's queues hold the backlog of its view change, which another one would renew.
   if (!activity.is_under_load) role_start_time_ = MonotonicTime::min();
   const Duration slow_leader_timeout = context_.options.slow_leader_timeout;
@@ -377,6 +378,26 @@ std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
             "handing over to {}, which has executed the log through index {} instead of {}",
             describe_replica(*successor),
             context_.peers[*successor].heartbeat.execution.final_index, execution_.final_index);
+  return get_next_view_of(*successor);
+}
+
+// The successor may need a pause too. Each replica hands over only once for a replacement, so that
+// the number of view changes is bounded.
+std::optional<View> LeadershipPolicy::hand_over_before_pause(bool is_leading) {
+  if (!context_.execution.needs_execution_pause()) {
+    pause_handover_view_.reset();
+    return std::nullopt;
+  }
+  if (!is_leading) return std::nullopt;
+  pause_handover_view_ = pause_handover_view_.value_or(context_.get_view());
+  if (pause_handover_view_ != context_.get_view()) return std::nullopt;
+  const std::optional<ReplicaIndex> successor = choose_successor(context_.peers.select(
+      [](const Peer& peer) { return peer.heartbeat.state == ReplicaState::kNormal; }));
+  if (!successor || get_rank(*successor).is_behind || get_rank(*successor).has_execution_backlog)
+    return std::nullopt;
+  log_event(LogLevel::kWarning, "leader_slow",
+            "handing over to {}, since the replacement of a damaged checkpoint pauses execution",
+            describe_replica(*successor));
   return get_next_view_of(*successor);
 }
 

@@ -82,6 +82,7 @@ class LeadershipPolicy {
   Duration find_role_delay() const;
   std::optional<View> hand_over_if_slow(bool is_under_load);
   std::optional<View> hand_over_if_backlogged(bool is_leading);
+  std::optional<View> hand_over_before_pause(bool is_leading);
 
   const ReplicaContext& context_;
   LeaderTimer leader_timer_;
@@ -97,6 +98,8 @@ class LeadershipPolicy {
   std::optional<MonotonicTime> majority_since_;
   std::optional<MonotonicTime> execution_backlog_since_;
   std::optional<View> overdue_view_;
+  // The first view that this replica has led since its execution began to need a pause.
+  std::optional<View> pause_handover_view_;
   int view_change_doublings_ = 0;
   // For each follower, the weighted time for which it was faster, minus that for which it was not.
   PerReplica<Duration> credits_{};

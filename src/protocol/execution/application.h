@@ -45,6 +45,8 @@ class Application {
   // A count that changes whenever the work that execute() waits for advances, so that a slow entry
   // is not taken for a stall.
   virtual uint64_t get_wait_progress() const { return 0; }
+  // Whether a repair is about to pause execution, so that another replica should lead.
+  virtual bool needs_execution_pause() const { return false; }
   // Makes the executed entries through `index` final. `view` is the replica's view.
   virtual void commit(LogIndex index, View view) = 0;
   // Undoes the entries after `index`, which is at least the committed index.

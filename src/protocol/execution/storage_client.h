@@ -28,6 +28,7 @@ struct StorageProgress {
   uint32_t id_loss_count = 0;
   LogIndex position_conflict_index;  // See Application::get_position_conflict_index().
   StateDigest digest;                // See Application::compute_committed_digest().
+  bool needs_execution_pause = false;
   bool operator==(const StorageProgress&) const = default;
 };
 
@@ -69,6 +70,7 @@ class StorageClient {
     return index == reported_final_index_ ? progress_.commit_position : Position();
   }
   bool has_space() const { return progress_.has_space; }
+  bool needs_execution_pause() const { return progress_.needs_execution_pause; }
   bool accepts_shrinking_writes() const { return progress_.accepts_shrinking_writes; }
   bool is_blocked() const { return progress_.wait_progress.has_value(); }
   uint64_t get_wait_progress() const { return progress_.wait_progress.value_or(0); }

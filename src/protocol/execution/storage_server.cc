@@ -279,7 +279,8 @@ class StorageServer::Implementation {
             application_.get_position_conflict_index(),
             sent_progress_ && sent_progress_->final_index == final_index_
                 ? sent_progress_->digest
-                : application_.compute_committed_digest()};
+                : application_.compute_committed_digest(),
+            application_.needs_execution_pause()};
   }
 
   // Returns whether more than the committed prefix has changed.
@@ -288,6 +289,7 @@ class StorageServer::Implementation {
     const bool has_changed_condition =
         !sent_progress_ || sent_progress_->has_space != progress.has_space ||
         sent_progress_->is_discard_prepared != progress.is_discard_prepared ||
+        sent_progress_->needs_execution_pause != progress.needs_execution_pause ||
         sent_progress_->wait_progress != progress.wait_progress;
     if (std::exchange(sent_progress_, progress) != progress) stage_event(progress);
 

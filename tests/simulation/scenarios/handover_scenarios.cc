@@ -20,6 +20,27 @@ class HandoverScenario : public Scenario {
     start_cluster();
     start_load_without_log_reads(2);
   }
+  void damage_request_id_files(ReplicaIndex index, uint64_t bit_index) {
+    ReplicaHost& replica = get_replica(index);
+    for (const std::string& path : replica.get_disk().list_files()) {
+      if (path.find("/checkpoint/dedup-") != std::string::npos &&
+          replica.get_disk().get_content(path).size() > 100) {
+        replica.flip_bit(path, bit_index);
+      }
+    }
+  }
+  // Damages files until replica `index` has paused execution to replace its checkpoint.
+  void damage_checkpoint_until_pause(ReplicaIndex index) {
+    const uint64_t pause_count = count_probe_hits("scrubber.execution_paused");
+    const auto has_paused = [&] {
+      return count_probe_hits("scrubber.execution_paused") > pause_count;
+    };
+    for (int attempt = 0; attempt < 20 && !has_paused(); ++attempt) {
+      damage_request_id_files(index, 300 + attempt);
+      for (int step = 0; step < 500 && !has_paused(); ++step) world_.run_for(1ms);
+    }
+    ASSERT_TRUE(has_paused());
+  }
   void wait_until_all_are_ready() {
     const auto is_ready = [](ReplicaHost& replica) {
       return replica.is_normal() && replica.get_status().reason.empty();
@@ -83,6 +104,30 @@ TEST_P(HandoverScenario, KnownIssueSuccessorWithTheSameCpuQuotaKeepsItsView) {
   const uint64_t view_count = cluster_->get_view_count();
   ASSERT_GE(view_count, 2u);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view_count, 3u), "view_count");
+}
+
+TEST_P(HandoverScenario, LeaderHandsOverBeforeItPausesToReplaceItsCheckpoint) {
+  start_loaded_cluster();
+  world_.run_for(1s);
+  damage_checkpoint_until_pause(0);
+  EXPECT_FALSE(get_replica(0).get_status().is_leader);
+  world_.run_for(2s);
+  wait_until_all_are_ready();
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
+TEST_P(HandoverScenario, LeadershipStopsMovingIfEveryReplicaMustReplaceItsCheckpoint) {
+  options_.replica_count = 3;
+  // No replacement finishes, and without a load, no merge reads or removes a damaged file.
+  options_.replica.storage.transfer.bytes_per_second = 1;
+  verifies_history_ = false;
+  start_cluster();
+  commit_credits(0, "alice", 300);
+  world_.run_for(1s);
+  for (const ReplicaIndex index : {0, 1, 2}) damage_request_id_files(index, 300);
+  world_.run_for(3s);
+  EXPECT_GE(cluster_->get_view_count(), 2u);
+  EXPECT_LE(cluster_->get_view_count(), 4u);
 }
 
 TEST_P(HandoverScenario, TransferAndRestartUnderLoadTakeOneViewEachAndEndReady) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "support/metric_table.h"
 #include "unit/storage/exchange_cluster.h"
@@ -96,13 +95,16 @@ TEST_F(ScrubberTest, ReplacesCheckpointOfLeaderUnderLoad) {
   expect_replacement_under_load(false);
 }
 
-TEST_F(ScrubberTest, KnownIssueLeaderPausesExecutionToReplaceItsCheckpoint) {
+TEST_F(ScrubberTest, AnnouncesThePauseOfAReplacementUntilTheDamageIsRepaired) {
   prepare_checkpoint(false);
   const uint64_t pause_count = get_hit_count("scrubber.execution_paused");
+  EXPECT_FALSE(local.storage->needs_execution_pause());
   damage_file(manifest_.state_files.front().name);
+  for (int step = 0; step < 1000 && !local.storage->needs_execution_pause(); ++step) run_for(1ms);
+  EXPECT_TRUE(local.storage->needs_execution_pause());
+  EXPECT_EQ(get_hit_count("scrubber.execution_paused"), pause_count);
   expect_replacement_under_load(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_hit_count("scrubber.execution_paused"), pause_count),
-                          "pause_count");
+  EXPECT_FALSE(local.storage->needs_execution_pause());
 }
 
 TEST_F(ScrubberTest, ReplacesCheckpointOfFollowerThatWaitsForDamagedRuns) {
