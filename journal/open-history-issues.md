@@ -11,5 +11,5 @@ One reader has analyzed these, and built no fix.
 
 | Issue | Why it stays | Test |
 |---|---|---|
-| A leader pauses its execution to replace a damaged checkpoint | A follower's checkpoint is behind a leader that keeps executing. [A handover before the pause](bugs/leader_pauses_to_replace_its_checkpoint.md) has since been tried | `KnownIssueLeaderPausesExecutionToReplaceItsCheckpoint` |
+| A leader pauses its execution to replace a damaged checkpoint | A follower's checkpoint is behind a leader that keeps executing. [A handover before the pause](bugs/leader_pauses_to_replace_its_checkpoint.md) has since been added | `LeaderHandsOverBeforeItPausesToReplaceItsCheckpoint` |
 | Two replicas disagree while the third is down | Either may be the wrong one, so any answer could be wrong | |
