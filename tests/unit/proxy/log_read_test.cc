@@ -384,6 +384,24 @@ TEST_F(LogReadTest, PrefetchFromTheArchiveIsAtMostHalfOfWhatWasRead) {
   }
 }
 
+TEST_F(LogReadTest, NewLogIsNotTakenForArchivedLikeTheReplacedOne) {
+  update_applications([](auto& application) { application.is_loading = true; });
+  send_command(reader_, {"LOG.READ", "5", "1"});
+  scheduler_.run_for(10ms);
+  format_replicas();
+  scheduler_.run_for(10s);
+  writer_ = connect_client();
+  reader_ = connect_client();
+  for (int index = 0; index < 9000; ++index) send_command(writer_, {"LOG.APPEND", "id", "x"});
+  scheduler_.run_for(1s);
+  for (const char* from : {"500", "1000"}) {
+    send_command(reader_, {"LOG.READ", from, "500"});
+    scheduler_.run_for(50ms);
+  }
+  // Two pages of an archive cause no prefetch.
+  EXPECT_GT(count_history_reads(), 2u);
+}
+
 TEST_F(LogReadTest, FailedOrExpiredPrefetchDoesNotAffectALaterRead) {
   for (int index = 5; index < 3000; ++index) send_command(writer_, {"LOG.APPEND", "id", "x"});
   scheduler_.run_for(1s);

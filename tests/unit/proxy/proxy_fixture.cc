@@ -141,16 +141,6 @@ struct ProxyFixture::Node {
 
 ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kProxyPeer)) {
   for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
-    Node& node = *nodes_.emplace_back(new Node{{*this, {index}}, RecordingApplication(commands_)});
-    WalReplay replay{CheckpointPoint{}};
-    node.log.replay = &replay;
-    format_replica_log(node.log);
-    node.log.replay = nullptr;
-    node.replica = std::make_unique<Replica>(
-        ReplicaIdentity{index, kReplicaCount, index + 1},
-        // RecordingApplication executes no batch groups.
-        ProtocolOptions{.forwarding_datagram_rate = UINT64_MAX}, *replay.finish(), node.sender,
-        node.log, node.page_source, node.execution, scheduler_.read_clock());
     rpc_servers_.get_server(index).register_method(
         kHistoryReadMethod, [this, index](ByteView request) -> Result<Bytes> {
           if (contains_replica(refusing_replicas_, index))
@@ -164,11 +154,28 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
           scheduler_.add_blocking_time(3s);
           return make_error("the call timed out");
         });
-    poll_replica(index);
   }
+  format_replicas();
 }
 
 ProxyFixture::~ProxyFixture() = default;
+
+void ProxyFixture::format_replicas() {
+  std::ranges::move(std::exchange(nodes_, {}), std::back_inserter(replaced_nodes_));
+  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    Node& node = *nodes_.emplace_back(new Node{{*this, {index}}, RecordingApplication(commands_)});
+    WalReplay replay{CheckpointPoint{}};
+    node.log.replay = &replay;
+    format_replica_log(node.log);
+    node.log.replay = nullptr;
+    node.replica = std::make_unique<Replica>(
+        ReplicaIdentity{index, kReplicaCount, replaced_nodes_.size() * 8 + index + 1},
+        // RecordingApplication executes no batch groups.
+        ProtocolOptions{.forwarding_datagram_rate = UINT64_MAX}, *replay.finish(), node.sender,
+        node.log, node.page_source, node.execution, scheduler_.read_clock());
+    poll_replica(index);
+  }
+}
 
 void ProxyFixture::set_deferral(std::optional<Deferral> deferral) {
   for (const auto& node : nodes_) node->application.deferral = deferral;

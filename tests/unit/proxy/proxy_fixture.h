@@ -84,6 +84,8 @@ class ProxyFixture : public testing::Test {
 
   // Creates the proxy from `options_`, and waits until it is ready.
   void start_proxy();
+  // Replaces all replicas by those of an empty log with a new log_id.
+  void format_replicas();
   ConnectionId connect_client();
   // Queues bytes, which the proxy reads as its backpressure allows.
   void send_bytes(ConnectionId id, ByteView bytes);
@@ -129,6 +131,7 @@ class ProxyFixture : public testing::Test {
   simulation::SimulatedRpcClient rpc_client_{scheduler_, rpc_servers_};
   simulation::SimulatedTaskRunnerFactory runner_factory_{scheduler_, [this] { poll_proxy(); }};
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::vector<std::unique_ptr<Node>> replaced_nodes_;  // Scheduled events refer to them.
   std::unique_ptr<Sender> proxy_sender_;
   MonotonicTime proxy_poll_time_ = kNever;
 
