@@ -28,7 +28,7 @@
 - **Rejected:** The history's request hash at a position. It is trimmed too, and needs a disk read at each failover.
   A separate record for the view history at each release of the write-ahead log: `LogCompactor` allows for one record there.
 - **Left to [the wait after a reboot](../rebooted-disks.md):**
-  The leader no longer has the proxy's index in memory, and either 32 later views have entries, or unsynced
+  The leader no longer has the proxy's index in memory or [on its disk](#an-index-that-has-left-memory), and either 32 later views have entries, or unsynced
   entries of the proxy's own view had filled the log to its index. Refusing on "unknown" would close both, but would refuse
   intact logs. Both remain only with `protocol.trust_rebooted_disks`, or several rolled-back disks;
   `TrustedOldDiskScenario` shows them. A view change still compares a proxy's commit only by index, so in the second case the
@@ -39,3 +39,17 @@
   schedule, and `RetryStormScenario.QueuesInTheReplicasEndAfterThePeak` failed with seed 1, without any view change. Of the
   seeds 1 to 24, that draft failed 4, and 6dfbf6b fails 11 and 13. So that [backlog](overload_outlasts_its_cause.md)
   does not always end within the test's time.
+
+## An index that has left memory
+
+- **Found by:** A second reader (a model), who noted that the leader's disk often has the evidence.
+- **Fix:** The leader reads the log hash at the proxy's index from its stored log, and withholds its evidence until then. No message changes,
+  so proxies of release 0.4.0 gain too.
+- **Why no intact log is refused:** The stored log has only committed entries, and a page is verified. A read that fails, or takes over 200 ms,
+  yields "unknown". Of 120 seeds, 97 made such a read, and none logged `commits_lost`.
+- **Cost:** A proxy that has missed more than `protocol.log_memory_bytes` of the log and a view change waits for one disk read, at most 200 ms.
+  So does one that outlasts a restart of the leader. The reads run one at a time.
+- **Still open:** The leader has recycled that part of its write-ahead log, skipped it by a checkpoint, or cannot read it in time. The history
+  has no log hashes, and the proxy knows no request hash.
+- **Tests:** `LateProxyRefusesARollbackBeforeTheViewHistory` and `LateProxyRefusesOtherUnsyncedEntriesOnTheLeadersDisk` were the expected failures.
+  `LateProxyAcceptsAnIntactLogThatHasLeftMemory` also stalls the disk. `KnownIssueRecycledUnsyncedEntriesHideARollback` shows the rest.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kSessionTimeout = 10s;
 constexpr Duration kSessionSweepInterval = 1s;
+// A proxy reports no commit until it has the evidence, so after this time the hash is unknown.
+constexpr Duration kHashReadTimeout = 200ms;
 constexpr size_t kManyProxiesCount = 128;
 // A Reply is sent early beyond these sizes, so that one lost datagram costs little.
 constexpr size_t kMaxQueuedResultBytes = 4096;
@@ -184,11 +186,57 @@ void ProxyTable::send_result_alone(const Session& session, const BatchResult& re
 }
 
 void ProxyTable::flush() {
+  finish_hash_reads();
   for (Session* session : queued_sessions_) {
     session->is_queued = false;
     send_reply(*session);
   }
   queued_sessions_.clear();
+  start_hash_read();
+}
+
+std::optional<LogEvidence> ProxyTable::find_log_evidence(Session& session) {
+  const std::optional<LogQuery>& query = session.log_query;
+  if (!query || query->view >= context_.get_view()) return std::nullopt;
+  LogEvidence evidence{*query, context_.metadata.get_view_history().find_extent(query->view),
+                       find_log_hash(context_.log, query->index)};
+  if (query->index == LogIndex() || query->index >= context_.log.get_base_index()) return evidence;
+  std::shared_ptr<HashRead>& read = session.hash_read;
+  if (!read || (read->index != query->index && read->state == HashRead::State::kFinished)) {
+    read = hash_reads_.emplace_back(std::make_shared<HashRead>(HashRead{
+        session.reply.proxy_incarnation, query->index, context_.now.monotonic + kHashReadTimeout}));
+  }
+  if (read->state != HashRead::State::kFinished) return std::nullopt;
+  evidence.log_hash = read->hash;
+  return evidence;
+}
+
+void ProxyTable::finish_hash_reads() {
+  for (; !hash_reads_.empty(); hash_reads_.pop_front()) {
+    HashRead& read = *hash_reads_.front();
+    if (read.state != HashRead::State::kFinished && context_.now.monotonic < read.deadline) return;
+    read.state = HashRead::State::kFinished;
+    queue_reply(read.incarnation);
+  }
+}
+
+void ProxyTable::start_hash_read() {
+  if (hash_reads_.empty()) return;
+  const std::shared_ptr<HashRead>& read = hash_reads_.front();
+  context_.wake_at(read->deadline);
+  // On a stalled disk, the reads that have timed out are still pending.
+  if (read->state != HashRead::State::kQueued ||
+      context_.page_source.count_pending_reads(context_.self) >= kMaxPageReadsPerReplica) {
+    return;
+  }
+  read->state = HashRead::State::kRunning;
+  context_.page_source.read_page(context_.self, {read->index, read->index},
+                                 [read](const Result<LogPage>& page) {
+                                   read->state = HashRead::State::kFinished;
+                                   if (!page || page->range.last.index != read->index) return;
+                                   CIDREL_PROBE("protocol.log_hash_read_from_disk");
+                                   read->hash = page->range.last.hash.low;
+                                 });
 }
 
 void ProxyTable::send_reply(Session& session) {
@@ -210,10 +258,7 @@ void ProxyTable::send_reply(Session& session) {
   reply.log_evidence.reset();
   if (leader_start_) {
     reply.commit_hash = find_log_hash(context_.log, reply.commit_point);
-    if (const auto& query = session.log_query; query && query->view < context_.get_view()) {
-      reply.log_evidence = {*query, context_.metadata.get_view_history().find_extent(query->view),
-                            find_log_hash(context_.log, query->index)};
-    }
+    reply.log_evidence = find_log_evidence(session);
   }
   if (session.timestamp) {
     reply.echo = session.timestamp->make_echo(context_.now.monotonic, context_.get_cluster_time());
@@ -252,7 +297,9 @@ void ProxyTable::reset_view() {
     session->reply.results.clear();
     session->result_bytes = 0;
     session->buffered_sequences.clear();
+    session->hash_read.reset();
   }
+  hash_reads_.clear();
   durable_sync_point_ = known_commit_point_ = {};
   retained_results_.drop_results_before(kNever);
   resent_results_.drop_results_before(kNever);

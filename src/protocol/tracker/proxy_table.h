@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -70,11 +71,23 @@ class ProxyTable {
   size_t get_proxy_count() const { return sessions_.size(); }
 
  private:
+  // A leader's read of the log hash at an index that has left memory.
+  struct HashRead {
+    enum class State : uint8_t { kQueued, kRunning, kFinished };
+
+    uint64_t incarnation = 0;  // Of the proxy that awaits it.
+    LogIndex index;
+    MonotonicTime deadline;
+    State state = State::kQueued;
+    std::optional<uint64_t> hash;
+  };
+
   struct Session {
     std::optional<PeerId> address;
     std::optional<ReplicaIndex> relay;
     MonotonicTime newest_sent;
     std::optional<LogQuery> log_query;
+    std::shared_ptr<HashRead> hash_read;  // The last one in this view.
     std::optional<ReceivedTimestamp> timestamp;
     MonotonicTime last_receive_time;
     bool is_queued = false;
@@ -87,6 +100,10 @@ class ProxyTable {
 
   Session* find_and_queue(uint64_t incarnation);
   void queue_session(Session& session);
+  // Returns nothing while the log hash is being read from the disk.
+  std::optional<LogEvidence> find_log_evidence(Session& session);
+  void finish_hash_reads();
+  void start_hash_read();
   void send_reply(Session& session);
   void send_result_alone(const Session& session, const BatchResult& result);
   // Adds the replica's index, state, view and space.
@@ -95,6 +112,7 @@ class ProxyTable {
   ReplicaContext& context_;
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> queued_sessions_;
+  std::deque<std::shared_ptr<HashRead>> hash_reads_;  // By deadline. Only the first one runs.
   MonotonicTime next_sweep_time_;
   RetainedResults retained_results_;
   // Those that a proxy has asked for again. Results that arrive at once cannot displace them.

@@ -115,6 +115,14 @@ class OldDiskScenario : public Scenario {
     return rule;
   }
 
+  bool are_trimmed_unsynced_entries_refused() {
+    const RuleId rule = resume_with_other_unsynced_entries();
+    cluster_->get_proxy(1).start();
+    trim_logs_and_restart();
+    get_network().remove_rule(rule);
+    return is_log_refused_by_proxy_0();
+  }
+
   // No proxy that knows of X reaches the replicas until `proxy_rule` is removed.
   void expect_wait_for_replica_0(RuleId proxy_rule) {
     world_.run_for(5s);
@@ -394,14 +402,13 @@ TEST_P(OldDiskScenario, RollbackBesideOtherUnsyncedEntriesCausesAWait) {
   expect_wait_for_replica_0(start_with_other_unsynced_entries());
 }
 
-TEST_P(TrustedOldDiskScenario, LateProxyAcceptsARollbackBeforeTheViewHistory) {
+TEST_P(TrustedOldDiskScenario, LateProxyRefusesARollbackBeforeTheViewHistory) {
   resume_without_proxy_0(10);
   const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
   commit_in_new_views(kRecordedViewCount, 1);
   trim_logs_and_restart();
   get_network().remove_rule(rule);
-  const bool is_refused = is_log_refused_by_proxy_0();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  EXPECT_TRUE(is_log_refused_by_proxy_0());
 }
 
 TEST_P(TrustedOldDiskScenario, LateProxyRefusesOtherUnsyncedEntriesOfItsView) {
@@ -410,13 +417,33 @@ TEST_P(TrustedOldDiskScenario, LateProxyRefusesOtherUnsyncedEntriesOfItsView) {
   EXPECT_TRUE(is_log_refused_by_proxy_0());
 }
 
-TEST_P(TrustedOldDiskScenario, TrimmedUnsyncedEntriesHideARollback) {
-  const RuleId rule = resume_with_other_unsynced_entries();
-  cluster_->get_proxy(1).start();
-  trim_logs_and_restart();
-  get_network().remove_rule(rule);
-  const bool is_refused = is_log_refused_by_proxy_0();
+TEST_P(TrustedOldDiskScenario, LateProxyRefusesOtherUnsyncedEntriesOnTheLeadersDisk) {
+  EXPECT_TRUE(are_trimmed_unsynced_entries_refused());
+}
+
+// See journal/bugs/proxy_in_higher_view_accepts_rollback.md.
+TEST_P(TrustedOldDiskScenario, KnownIssueRecycledUnsyncedEntriesHideARollback) {
+  options_.replica.history.retention_bytes = 1;
+  options_.replica.wal.catch_up_bytes = 0;
+  const bool is_refused = are_trimmed_unsynced_entries_refused();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
+TEST_P(OldDiskScenario, LateProxyAcceptsAnIntactLogThatHasLeftMemory) {
+  start_cluster();
+  int balance = 0;
+  for (const Duration stall_duration : {0s, 3s}) {
+    commit_credits(0, "alice", 1);
+    const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
+    commit_in_new_views(1, 1);
+    trim_logs_and_restart();
+    // The leader's read of the log hash must not hold the proxy up for as long as the disk stalls.
+    const MonotonicTime start_time = world_.get_time();
+    cluster_->find_leader()->get_disk().stall_until(start_time + stall_duration);
+    get_network().remove_rule(rule);
+    EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, ++balance);
+    EXPECT_LT(world_.get_time() - start_time, 2s);
+  }
 }
 
 TEST_P(OldDiskScenario, ProxysCommitHoldsUpNoViewChangeWithoutAReboot) {
