@@ -1,8 +1,10 @@
-# Pipelined cancels that get `FORGOTTEN` take one commit each (open)
+# Pipelined cancels and lookups of forgotten IDs took one commit each
 
-- **Found by:** An independent tester (a model), on real processes.
-- **Symptom:** Of 1,000 pipelined `REQUEST.CANCEL ... SINCE 0` on links with 2 ms of delay, 88% got `TIMEOUT`.
-- **Cause:** Such a cancel leaves no record, so a later copy of its batch may answer it with a later position. It is therefore not settled, and
-  execution skips the rest of its pipeline.
-- **Fix:** None was tried in code. Answering the skipped cancels at once would be out of order if an earlier skipped write has the same ID.
-- **Test:** The expected failure `KnownIssueForgottenCancelSkipsTheRestOfItsPipeline`.
+- **Found by:** Two independent testers (models), on real processes.
+- **Symptom:** Of 1,000 pipelined `REQUEST.CANCEL ... SINCE 0` on links with 2 ms of delay, 88% got `TIMEOUT`. So did 96% of as many
+  `REQUEST.GET` for IDs that had just expired.
+- **Cause:** Such a cancel leaves no record, and such a lookup may be deferred on another replica. Neither is settled, so execution skips the rest
+  of its pipeline, and answered only the retries among those.
+- **Fix:** A skipped command without a record gets its `FORGOTTEN` or null while every earlier one of its segment has been answered. After a skipped
+  write that answer would be out of order. No state changes, so it needs no version. Both pipelines now take 1 to 3 entries.
+- **Tests:** `ForgottenCancelsOfAPipelineShareACommitUntilAWriteIsSkipped` and `LookupsOfExpiredIdsShareACommit`, which fail without the fix.

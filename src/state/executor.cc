@@ -249,13 +249,17 @@ void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment
   const StreamSegment& segment = prepared.segment;
   const Position known_position = member_->header.known_position;
   StreamRecord record = streams_.get_record(segment.stream_id);
-  const auto skip_commands = [&](uint32_t first_offset) {
-    for (uint32_t offset = first_offset; offset < segment.command_count; ++offset)
-      skip_command(batch, batch.commands[prepared.first_command + offset]);
+  const auto skip_commands = [&](uint32_t first_offset, bool are_predecessors_answered) {
+    for (uint32_t offset = first_offset; offset < segment.command_count; ++offset) {
+      skip_command(batch, batch.commands[prepared.first_command + offset],
+                   are_predecessors_answered);
+      are_predecessors_answered &= !decode_deferral(get_reply());
+      finish_reply();
+    }
   };
   if (!record.admits_segment(segment, prepared.gap, known_position)) {
     CIDREL_PROBE("state.segment_skipped");
-    return skip_commands(0);
+    return skip_commands(0, /*are_predecessors_answered=*/false);
   }
 
   // A later copy of a write that got NOSPACE may be answered with a later position.
@@ -277,10 +281,11 @@ void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment
       }
     }
     if (is_settled) record.next_sequence = std::max(record.next_sequence, read_key.sequence + 1);
+    const bool is_deferred = may_be_deferred && decode_deferral(get_reply());
     finish_reply();
     if (may_be_deferred && member_->has_pipelined_deferral()) {
       if (offset + 1 < segment.command_count) CIDREL_PROBE("state.segment_interrupted");
-      skip_commands(offset + 1);
+      skip_commands(offset + 1, may_settle && !is_deferred);
       break;
     }
   }
@@ -394,8 +399,7 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
   return collision == Collision::kNone;
 }
 
-Position Executor::get_last_forgotten_position() const {
-  const Position known_position = member_->header.known_position;
+Position Executor::get_last_forgotten_position(Position known_position) const {
   // A loss precedes each batch that has a SINCE, which bounds an unknown loss position.
   return std::max(window_.get_threshold(known_position),
                   std::min(id_loss_position_, known_position));
@@ -411,7 +415,7 @@ std::optional<std::string> Executor::find_since_error(const ParsedCommand& comma
   const bool is_exact = member_->attributes.has_exact_since;
   // No client has seen such a position in this log, so it proves nothing about the write's own.
   const bool is_beyond_tail = is_exact && since > executed_.position;
-  if (const Position last_position = get_last_forgotten_position();
+  if (const Position last_position = get_last_forgotten_position(member_->header.known_position);
       (is_beyond_tail ? Position() : since) < last_position) {
     return fmt::format(
         "FORGOTTEN the request ID is absent, but IDs through position {} may have expired or been "
@@ -434,7 +438,8 @@ std::optional<std::string> Executor::find_since_error(const ParsedCommand& comma
   return std::nullopt;
 }
 
-void Executor::skip_command(const PreparedBatch& batch, const PreparedCommand& command) {
+void Executor::skip_command(const PreparedBatch& batch, const PreparedCommand& command,
+                            bool are_predecessors_answered) {
   transaction_.begin_command(batch, command, executed_.position + 1);
   begin_reply();
   const CommandSpec& spec = *command.parsed.spec;
@@ -448,19 +453,22 @@ void Executor::skip_command(const PreparedBatch& batch, const PreparedCommand& c
     if (record && (record->position <= member_->header.known_position ||
                    (spec.is_write() && record->fingerprint == batch.fingerprints[request_index]))) {
       CIDREL_PROBE("state.retry_answered_out_of_order");
-      answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
-      return finish_reply();
+      return answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
     }
     const Collision collision = record ? Collision::kNone : transaction_.find_collision(key);
     if (collision == Collision::kPending || (collision == Collision::kResolved && spec.is_write() &&
                                              !find_since_error(command.parsed))) {
-      write_deferral(collision);
-      return finish_reply();
+      return write_deferral(collision);
+    }
+    // An unanswered predecessor could still write this request ID.
+    if (are_predecessors_answered && !record) {
+      if (const auto error = find_since_error(command.parsed))
+        return ReplyWriter(results_).write_error(*error);
+      if (!spec.is_write()) return ReplyWriter(results_).write_null();
     }
   }
   ++skipped_command_count_;
   results_.append_value(Deferral::kSkipped);
-  finish_reply();
 }
 
 void Executor::write_deferral(Collision collision) {
@@ -485,8 +493,10 @@ void Executor::execute_read(const ParsedCommand& command) {
   reply.begin_array(executed_.position);
   if (command.spec->opcode == kLogInfoOpcode) {
     const LogExtent extent = get_log_extent_ ? get_log_extent_() : LogExtent();
+    // A later retry may know the tail, and then sees fewer request IDs than this batch.
+    const Position forgotten_position = get_last_forgotten_position(executed_.position);
     for (const Position position :
-         {extent.first_position, extent.archived_position, get_last_forgotten_position() + 1}) {
+         {extent.first_position, extent.archived_position, forgotten_position + 1}) {
       reply.add_integer(static_cast<int64_t>(position.value));
     }
     return;

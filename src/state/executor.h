@@ -154,12 +154,14 @@ class Executor {
   bool execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                        Deduplication deduplication);
   // For a command whose predecessor in its stream is not settled. It has no effect, but a retry is
-  // answered, so that any number of old IDs in a pipeline take the commits of one.
-  void skip_command(const PreparedBatch& batch, const PreparedCommand& command);
+  // answered, so that any number of old IDs in a pipeline take the commits of one. So is a
+  // cancel that gets FORGOTTEN, if `are_predecessors_answered`.
+  void skip_command(const PreparedBatch& batch, const PreparedCommand& command,
+                    bool are_predecessors_answered);
   void write_deferral(Collision collision);
   void execute_read(const ParsedCommand& command);
-  // The current batch sees every request ID after this position, and so does each copy of it.
-  Position get_last_forgotten_position() const;
+  // A batch with `known_position` sees every request ID after the result, as does each copy of it.
+  Position get_last_forgotten_position(Position known_position) const;
   // Follows a lookup that has found no record. Returns the reply if `command` has a SINCE that does
   // not prove its request ID unused.
   std::optional<std::string> find_since_error(const ParsedCommand& command) const;

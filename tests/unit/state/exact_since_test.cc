@@ -81,21 +81,50 @@ TEST_F(ExactSinceTest, KnownIssueSinceFarAfterAnExpiredUseCancelsTheId) {
                           "41 cancelled");
 }
 
-// See journal/bugs/forgotten_cancels_take_a_commit_each.md.
-TEST_F(ExactSinceTest, KnownIssueForgottenCancelSkipsTheRestOfItsPipeline) {
+TEST_F(ExactSinceTest, ForgottenCancelsOfAPipelineShareACommitUntilAWriteIsSkipped) {
   set_retention(3, 100);
   append_entries(10);
   BatchBuilder builder({.has_exact_since = true});
   builder.begin_segment({.stream_id = 1});
-  for (const char* line : {"REQUEST.CANCEL first SINCE 0", "REQUEST.CANCEL second SINCE 0"}) {
-    builder.add_command(*commands.find_command("REQUEST.CANCEL"), *encode_line(commands, line));
+  for (const std::string line : {"REQUEST.CANCEL first SINCE 0", "REQUEST.CANCEL second SINCE 0",
+                                 "REQUEST.CANCEL r10 SINCE 0", "REQUEST.CANCEL third SINCE 0",
+                                 "LOG.APPEND fourth x", "REQUEST.CANCEL fourth SINCE 0"}) {
+    builder.add_command(*commands.find_command(line.substr(0, line.find(' '))),
+                        *encode_line(commands, line));
     builder.mark_deferrable();
   }
   builder.end_segment();
-  const Lines replies = execute_payload(
-      std::make_shared<const Bytes>(builder.finish({.known_position = get_tail()})));
-  EXPECT_EQ(replies.at(0), "FORGOTTEN");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies.at(1), "FORGOTTEN"), "skipped");
+  EXPECT_EQ(execute_payload(
+                std::make_shared<const Bytes>(builder.finish({.known_position = get_tail()}))),
+            (Lines{"FORGOTTEN", "FORGOTTEN", "10 ok", "FORGOTTEN", "skipped", "skipped"}));
+}
+
+TEST_F(ExactSinceTest, LookupsOfExpiredIdsShareACommit) {
+  set_retention(3, 10'000);
+  append_entries(2000);
+  commit_and_seal();
+  BatchBuilder builder({.has_exact_since = true});
+  builder.begin_segment({.stream_id = 1});
+  for (const char* line :
+       {"REQUEST.GET r1", "REQUEST.GET r2", "REQUEST.GET r3 SINCE 0", "REQUEST.GET unsent"}) {
+    builder.add_command(*commands.find_command("REQUEST.GET"), *encode_line(commands, line));
+    builder.mark_deferrable();
+  }
+  builder.end_segment();
+  const auto payload =
+      std::make_shared<const Bytes>(builder.finish({.known_position = get_tail()}));
+  EXPECT_EQ(execute_payload(payload).at(0), "reading");
+  scheduler.run_until_idle();
+  EXPECT_EQ(execute_payload(payload), (Lines{"null", "null", "FORGOTTEN", "null"}));
+}
+
+TEST_F(ExactSinceTest, LogInfoOfAnOutdatedProxyCountsNoExpiredId) {
+  set_retention(3, 100);
+  append_entries(10);
+  EXPECT_EQ(execute_payload(build_payload(commands, {"LOG.INFO"}, {.known_position = {5}})),
+            Lines{"10 1 0 8"});
+  EXPECT_EQ(execute_exact_line("REQUEST.GET r7"), "null");
+  EXPECT_EQ(execute_exact_line("REQUEST.GET r8"), "8 ok");
 }
 
 TEST_F(ExactSinceTest, FirstBatchBoundsAnUnknownLossOfIds) {
