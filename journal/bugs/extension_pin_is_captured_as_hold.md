@@ -8,4 +8,6 @@
 - **Cost:** One byte for each such write. Values that were pinned before `upgrade finalize` stay ambiguous.
 - **Rejected:** A batch attribute or a control entry. The history has neither, so a restore could not tell which rule
   applied to a write. See [the versions](../exact-since.md).
-- **Test:** `MarkedExtensionPinTest.*`.
+- **Still open:** An earlier write left the same record for an extension's value as for a hold: the value, a reply and a fingerprint, but no
+  opcode. One must be captured and the other not. Only the history could tell them apart, and it may be trimmed.
+- **Tests:** `MarkedExtensionPinTest.*`, with the expected failure `KnownIssueValuePinnedBeforeTheUpgradeStaysCapturable`.

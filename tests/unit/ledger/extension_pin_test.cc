@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/state/ledger_executor.h"
 
@@ -178,6 +179,16 @@ TEST_F(MarkedExtensionPinTest, WriteWithoutTheMarkerKeepsItsEffect) {
   run_line("LEDGER.HOLD hold alice 100");
   run_line("EXTENSION.PIN note " + hold_value_);
   EXPECT_EQ(run_line("LEDGER.CAPTURE capture note 100"), "ok 0 0");
+}
+
+// See journal/bugs/extension_pin_is_captured_as_hold.md.
+TEST_F(MarkedExtensionPinTest, KnownIssueValuePinnedBeforeTheUpgradeStaysCapturable) {
+  run_line("LEDGER.CREDIT credit alice 100");
+  run_line("LEDGER.HOLD hold alice 100");
+  run_line("EXTENSION.PIN note " + hold_value_);
+  ASSERT_EQ(run_marked_line("EXTENSION.PIN later text"), "4 ok");
+  const std::string reply = run_line("LEDGER.CAPTURE capture note 100 TO bob");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, testing::StartsWith("hold_not_found")), "ok 0 0");
 }
 
 }  // namespace
