@@ -9,4 +9,8 @@
   with its password. They now quote only the first word, and nothing before an `@`.
 - **A third find,** by a second reader (a model): `ERR unknown command` quoted a whole `AUTH` line that was sent as one element, and the
   command line quoted the value of an unknown `--password`. They now name only the first word, and the first unknown argument up to any `=`.
+- **A fourth find,** by an independent tester (a model): a positional argument, `-aPASSWORD`, `--address host:port,password=`, `--set`, `config show`
+  of a plaintext `password_hash`, the error after `MULTI`, and the audit event for `redis://PASSWORD@host`, which redis-py sends as the user. The
+  third fix had removed known forms of a password; the command line now quotes only names of options and subcommands. Eight new tests were seen to fail
+  without the fix; the one with three parts failed at its first.
 - **Tests:** `test_quoted_passwords.py`, `ErrorsQuoteNoPassword`, `RefusedInlineCommandIsQuotedWithoutItsArguments` and `InvalidAddressIsQuotedWithoutItsCredentials`.

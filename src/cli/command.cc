@@ -63,6 +63,23 @@ CLI::Option* add_typed_option(CLI::App& app, const std::string& name, Target& ta
   }
 }
 
+// Quotes only the name of an option or a subcommand, since any other text may be a password.
+void report_unknown_argument(const CLI::App& app) {
+  const std::vector<std::string> arguments = app.remaining(true);
+  if (arguments.empty()) return;
+  const CLI::App* command = &app;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  const std::string& argument = arguments.front();
+  const bool is_option = argument.starts_with('-');
+  if (!is_option && command->get_require_subcommand_min() == 0) {
+    std::fputs(fmt::format("Too many positional arguments for '{}'\n", command->get_name()).c_str(),
+               stderr);
+    return;
+  }
+  const size_t length = is_option && !argument.starts_with("--") ? 2 : argument.find_first_of("=:");
+  std::fputs(fmt::format("Unknown argument '{}'\n", argument.substr(0, length)).c_str(), stderr);
+}
+
 }  // namespace
 
 CommandOption& CommandOption::require() {
@@ -137,22 +154,15 @@ int run_cli(int argc, char** argv, const StateMachine& state_machine) {
 #include "cli/subcommands.inc"
 #undef CIDREL_SUBCOMMAND
 
-  // A later argument, or a value after '=', may be a password.
-  const auto report_unknown_argument = [&] {
-    const std::vector<std::string> arguments = app.remaining(true);
-    if (arguments.empty()) return;
-    const std::string name = arguments.front().substr(0, arguments.front().find('='));
-    std::fputs(fmt::format("Unknown argument '{}'\n", name).c_str(), stderr);
-  };
   try {
     app.parse(argc, argv);
   } catch (const CLI::ExtrasError&) {
-    report_unknown_argument();
+    report_unknown_argument(app);
     std::fputs("Run with --help for more information.\n", stderr);
     return 2;
   } catch (const CLI::RequiredError& error) {
     // CLI11 reports a misspelled subcommand or required option only as a missing one.
-    report_unknown_argument();
+    report_unknown_argument(app);
     app.exit(error);
     return 2;
   } catch (const CLI::ParseError& error) {

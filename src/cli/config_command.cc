@@ -8,6 +8,7 @@
 #include "disk/posix_file_system.h"
 #include "node/membership_file.h"
 #include "proxy/client_security.h"
+#include "proxy/password_hash.h"
 #include "proxy/tls_context.h"
 #include "replica/bootstrap_record.h"
 #include "replica/data_directory.h"
@@ -118,7 +119,10 @@ void register_config_command(CliCommand& root, const CliContext& context) {
   CliCommand show = config.add_subcommand("show", "Print the file as it was understood");
   show.add_config_option(*path);
   show.set_action([path]() -> Status {
-    CIDREL_ASSIGN_OR_RETURN(const Config parsed, load_config(*path));
+    CIDREL_ASSIGN_OR_RETURN(Config parsed, load_config(*path));
+    for (UserConfig& user : parsed.users) {
+      if (!is_password_hash(user.password_hash)) user.password_hash = "REDACTED: not a hash";
+    }
     fmt::print("{}", format_config(parsed));
     return {};
   });

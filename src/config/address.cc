@@ -21,12 +21,15 @@ Result<HostPort> parse_host_port(std::string_view text) {
   const char* end = text.data() + text.size();
   if (colon == std::string_view::npos || !is_host_valid ||
       std::from_chars(text.data() + colon + 1, end, port).ptr != end || port == 0) {
-    // In a URL, a password precedes the '@'.
-    const size_t at_index = text.rfind('@');
+    // In a URL or a connection string, a password precedes the '@' or follows a '='.
+    std::string quoted(text);
+    if (const size_t index = quoted.find('='); index != std::string::npos)
+      quoted.replace(quoted.find('@', index) == std::string::npos ? index + 1 : 0,
+                     std::string::npos, "REDACTED");
+    if (const size_t index = quoted.rfind('@'); index != std::string::npos)
+      quoted.replace(0, index, "REDACTED");
     return make_error("expected host:port or [IPv6 address]:port with port 1 to 65535, got '{}'",
-                      at_index == std::string_view::npos
-                          ? std::string(text)
-                          : fmt::format("REDACTED{}", text.substr(at_index)));
+                      quoted);
   }
   return HostPort{std::string(host), port};
 }

@@ -195,9 +195,10 @@ Status add_unlisted_proxy(Config& config, const NodeConfig& proxy) {
 }
 
 Status apply_setting(Config& config, std::string_view assignment) {
+  const std::string quoted = redact_url_credentials(std::string(assignment));
   const size_t separator = assignment.find('=');
   if (separator == std::string_view::npos) {
-    return make_error("expected KEY=VALUE, got '{}'", assignment);
+    return make_error("expected KEY=VALUE, got '{}'", quoted);
   }
   const std::string_view key = assignment.substr(0, separator);
   std::string value(assignment.substr(separator + 1));
@@ -210,11 +211,11 @@ Status apply_setting(Config& config, std::string_view assignment) {
   // A value that is not TOML is read as a string, so that the error says what the key expects.
   auto table = parse_toml(fmt::format("{} = {}", key, value), "");
   if (!table) table = parse_toml(fmt::format("{} = {}", key, quote_string(value)), "");
-  if (!table) return make_error("cannot set '{}': {}", assignment, table.get_error().message);
+  if (!table) return make_error("cannot set '{}': {}", quoted, table.get_error().message);
   TableReader reader(*table, config.get_directory());
   config.visit_options(reader);
   if (const Status status = reader.finish(); !status) {
-    return make_error("cannot set '{}': {}", assignment, status.get_error().message);
+    return make_error("cannot set '{}': {}", quoted, status.get_error().message);
   }
   return {};
 }

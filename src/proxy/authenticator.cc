@@ -54,6 +54,11 @@ void Authenticator::replace_users(const std::vector<UserConfig>& users) {
   }
 }
 
+std::string Authenticator::get_audited_name(ByteView name, ByteView password) const {
+  if (password.empty() && !users_.contains(name)) return "";
+  return std::string(name.substr(0, kMaxAuditedNameBytes));
+}
+
 std::string Authenticator::get_attempted_user(ConnectionId connection) const {
   const auto attempt = attempts_.find(connection);
   return attempt == attempts_.end() ? "" : attempt->second.user_name;
@@ -92,7 +97,7 @@ void Authenticator::start_attempt(ConnectionId connection, ByteView name, ByteVi
                                   ByteView host) {
   const AttemptQueueId queue_id{std::string(users_.contains(name) ? name : "")};
   add_attempt(connection, {queue_id, compute_digest(name, password)}, password, std::string(host),
-              std::string(name.substr(0, kMaxAuditedNameBytes)));
+              get_audited_name(name, password));
   verify_next_attempt();
 }
 

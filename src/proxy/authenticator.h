@@ -65,7 +65,10 @@ class Authenticator {
   // The client has closed or half-closed. All such attempts of a name share one turn.
   void demote_attempt(ConnectionId connection);
   void cancel_attempt(ConnectionId connection);
-  // The name as the client sent it, up to kMaxAuditedNameBytes, or empty without an attempt.
+  // `name` up to kMaxAuditedNameBytes. It is empty for an unknown name without a password, which
+  // is how some clients send the password of `redis://PASSWORD@host`.
+  std::string get_audited_name(ByteView name, ByteView password) const;
+  // The attempt's audited name, or empty without an attempt.
   std::string get_attempted_user(ConnectionId connection) const;
 
  private:

@@ -30,6 +30,13 @@ std::optional<std::string_view> find_privileged_word(const ParsedCommand& comman
   return std::nullopt;
 }
 
+// A client may have sent a whole AUTH line as one element.
+std::string quote_command_name(ByteView name) {
+  const size_t word_end = name.find_first_of(" \t", name.find_first_not_of(" \t"));
+  return quote_client_text(name.substr(0, word_end)) +
+         (word_end == ByteView::npos ? "" : " with a space or tab in its name");
+}
+
 }  // namespace
 
 CommandDispatcher::CommandDispatcher(const CommandTable& commands, const CommandCatalog& catalog,
@@ -98,7 +105,7 @@ Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connec
     return make_error(
         "{} is refused after MULTI: MULTI is not supported; send commands without it "
         "(redis-py: pipeline(transaction=False))",
-        quote_client_text(arguments_[0]));
+        quote_command_name(arguments_[0]));
   }
 
   if (const CommandSpec* spec = commands_.find_command(arguments_[0])) {
@@ -109,11 +116,7 @@ Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connec
   if (const auto command = catalog_.find_local_command(arguments_[0])) {
     return dispatch_local_command(now, connection, *command, is_inline, writer);
   }
-  // A client may have sent a whole AUTH line as one element.
-  const ByteView name = arguments_[0];
-  const size_t word_end = name.find_first_of(" \t", name.find_first_not_of(" \t"));
-  return make_error("unknown command {}{}", quote_client_text(name.substr(0, word_end)),
-                    word_end == ByteView::npos ? "" : " with a space or tab in its name");
+  return make_error("unknown command {}", quote_command_name(arguments_[0]));
 }
 
 Status CommandDispatcher::dispatch_local_command(MonotonicTime now, Connection& connection,

@@ -29,9 +29,8 @@ void audit_command(const Connection& connection, std::string_view command_name,
                    std::string(command_name), std::move(detail)});
 }
 
-void audit_login(const Connection& connection, ByteView user_name, std::string_view outcome) {
-  log_audit_event({"audit_login", outcome, std::string(user_name.substr(0, kMaxAuditedNameBytes)),
-                   connection.peer_address, "AUTH"});
+void audit_login(const Connection& connection, std::string user_name, std::string_view outcome) {
+  log_audit_event({"audit_login", outcome, std::move(user_name), connection.peer_address, "AUTH"});
 }
 
 void write_hello_reply(const Connection& connection, RespWriter& writer) {
@@ -143,14 +142,14 @@ bool ConnectionCommands::authenticate(Connection& connection, ByteView name, Byt
                              ? authenticator_.find_verified_user(name, password)
                              : authenticator_.look_up_password(name, password, host)) {
     connection.user = std::move(user);
-    audit_login(connection, name, "ok");
+    audit_login(connection, authenticator_.get_audited_name(name, password), "ok");
     return true;
   } else {
     connection.password_check = PasswordCheck::kRunning;
     authenticator_.start_attempt(connection.id, name, password, host);
     return false;
   }
-  audit_login(connection, name, "WRONGPASS");
+  audit_login(connection, authenticator_.get_audited_name(name, password), "WRONGPASS");
   writer.write_error("WRONGPASS", "invalid username-password pair or user is disabled.");
   return false;
 }

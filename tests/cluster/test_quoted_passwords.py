@@ -3,7 +3,8 @@
 import pytest
 import redis
 
-from harness import run_cidrel
+from harness import run_cidrel, wait_until
+from test_client_security import format_user, hash_password, reload_proxy
 
 PASSWORD = "sesame4711"
 
@@ -15,6 +16,54 @@ def test_unknown_option_is_named_without_its_value(command, arguments):
     assert result.returncode == 2
     assert "Unknown argument '--password'" in result.stderr
     assert PASSWORD not in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("arguments, expected_text", [
+    (["hash-password", PASSWORD], "Too many positional arguments for 'hash-password'"),
+    (["expire-holds", f"redis://bob:{PASSWORD}@localhost:1"], "Too many positional arguments"),
+    ([f"redis://bob:{PASSWORD}@localhost:1"], "Unknown argument 'redis'"),
+    (["config", "shw", PASSWORD], "Unknown argument 'shw'"),
+    (["expire-holds", f"-a{PASSWORD}"], "Unknown argument '-a'"),
+    (["expire-holds", "--address", f"localhost:1,password={PASSWORD}"], "password=REDACTED'"),
+    (["expire-holds", "--address", f"redis://bob:{PASSWORD}=@localhost:1"], "got 'REDACTED'"),
+])
+def test_misplaced_password_is_not_quoted(arguments, expected_text):
+    result = run_cidrel(*arguments, check=False)
+    assert result.returncode != 0 and expected_text in result.stderr
+    assert PASSWORD not in result.stdout + result.stderr
+
+
+def test_refused_setting_is_quoted_without_its_credentials(tmp_path):
+    result = run_cidrel("cluster", "start", "--dir", tmp_path / "cluster", "--set",
+                        f"log.archive_url=https://key:{PASSWORD}@localhost/b", check=False)
+    assert "cannot set 'log.archive_url=https://REDACTED@localhost/b'" in result.stderr
+    assert PASSWORD not in result.stdout + result.stderr
+
+
+def test_password_in_place_of_a_hash_or_a_user_is_not_printed(start_cluster, tmp_path):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    config_text = cluster.config_path.read_text()
+    plaintext_path = tmp_path / "plaintext.toml"
+    plaintext_path.write_text(config_text + format_user("bob", PASSWORD, "read"))
+    output = run_cidrel("config", "show", "--config", plaintext_path).stdout
+    assert "REDACTED" in output and PASSWORD not in output
+
+    connection = cluster.connect_client().connection_pool.get_connection("AUTH")
+    connection.send_command("MULTI")
+    connection.send_packed_command([b"*1\r\n$15\r\nAUTH %s\r\n" % PASSWORD.encode()])
+    connection.read_response()
+    with pytest.raises(redis.ResponseError, match="refused after MULTI") as error:
+        connection.read_response()
+    assert "'AUTH' with a space" in str(error.value) and PASSWORD not in str(error.value)
+
+    cluster.config_path.write_text(config_text + format_user("bob", hash_password("x"), "read"))
+    reload_proxy(cluster)
+    for name in PASSWORD, "bob":
+        with pytest.raises(redis.RedisError, match="invalid username-password pair"):
+            cluster.connect_client().execute_command("AUTH", name, "")
+    wait_until(lambda: cluster.read_log("proxy-0").count('"outcome":"WRONGPASS"') == 2)
+    log_text = cluster.read_log("proxy-0")
+    assert '"user":"bob"' in log_text and PASSWORD not in log_text
 
 
 def test_unknown_command_is_named_by_its_first_word(start_cluster):
