@@ -49,9 +49,12 @@ LogReader::Feed* LogReader::choose_feed(MonotonicTime now, const Read& read) {
   }
   // Prefetching serves a consumer that is catching up.
   const uint32_t max_lag = consumers_.size() == 1 ? range.count : kMaxEntryCount;
-  if (!is_ahead_of_all || lag >= max_lag || range.from < first_local_position_ ||
-      std::distance(begin, end) >= kMaxFeedsPerFormat) {
-    return nullptr;
+  if (!is_ahead_of_all || lag >= max_lag || range.from < first_local_position_) return nullptr;
+  // The readers of the replaced feed continue with groups of their own.
+  if (std::distance(begin, end) >= kMaxFeedsPerFormat) {
+    feeds_.erase(std::ranges::min_element(begin, end, {}, [](const auto& entry) {
+      return entry.second.entries.get_next_position();
+    }));
   }
   return &feeds_.emplace(key, Feed{EncodedEntries(range.from)})->second;
 }

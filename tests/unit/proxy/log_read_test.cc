@@ -536,6 +536,24 @@ TEST_F(LiveFeedTest, ConsumerJustBeforeANewFeedDoesNotWaitForBacklogs) {
   }
 }
 
+TEST_F(LiveFeedTest, ConsumerAtTheTailReplacesOneOfTheLaggingFeeds) {
+  append_entries(4995);
+  // Each of these consumers begins a feed, which then falls behind.
+  for (int position = 5002; position <= 5008; position += 2) {
+    send_command(writer_, {"LOG.APPEND", "id", "x"});
+    send_command(writer_, {"LOG.APPEND", "id", "x"});
+    receive_bytes(writer_, 60ms);
+    send_command(reader_, {"LOG.READ", std::to_string(position), "1", "BLOCK", "0"});
+    ASSERT_EQ(receive_bytes(reader_, 10ms), format_entries(position, position));
+  }
+  transfer_time_per_byte_ = 20us;
+  for (int index = 0; index < 40; ++index)
+    send_command(connect_client(), {"LOG.READ", std::to_string(10 + index), "900"});
+  append_entries(400);
+  send_command(reader_, {"LOG.READ", "5100", "1000", "BLOCK", "0"});
+  EXPECT_TRUE(receive_bytes(reader_, 300ms) == format_entries(5100, 5408));
+}
+
 TEST_F(LiveFeedTest, ConsumerGetsSmallerPagesAfterATimeoutOnASlowLink) {
   for (int index = 0; index < 100; ++index) {
     send_command(writer_, {"LOG.APPEND", "id", Bytes(60'000, 'x')});
