@@ -112,8 +112,9 @@ TEST_P(GapVoteScenario, TransferKeepsTheLastCopyOfAnEntryAfterTheAnchor) {
   get_network().remove_rule(rule);
   world_.run_for(4 * kPeerCallTimeout);
   ASSERT_GT(count_probe_hits("protocol.state_transfer_requested"), 0u);
-  EXPECT_TRUE(has_gap(2));
   EXPECT_EQ(count_probe_hits("storage.transfer_adopted"), 0u);
+  // A known issue: the replica keeps that copy only by not catching up.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap(2)), "has_gap");
   verifies_history_ = false;
 }
 

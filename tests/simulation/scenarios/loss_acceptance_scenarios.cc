@@ -239,6 +239,39 @@ TEST_P(LossScenario, DamagedCheckpointIsNotReplacedBeforeItsDiscard) {
   wait_for_convergence();
 }
 
+TEST_P(LossScenario, AbandonedWritesTakeTheSpaceOfTheStagedCheckpoint) {
+  options_.replica.storage.disk_reserve_bytes = 1;
+  abandon_credits(400);
+  commit_credits(1, "new", 1500);
+  ReplicaHost& replica = get_replica(0);
+  SimulatedFileSystem& disk = replica.get_disk();
+  const auto has_staged_files = [&] {
+    return std::ranges::any_of(disk.list_files(), [](const std::string& path) {
+      return path.find("/staging/transfer/") != std::string::npos;
+    });
+  };
+  replica.start();
+  wait_until("the download", [&] {
+    return replica.get_node()->get_application().describe_transfer().starts_with("fetching");
+  });
+  // The download ends before the replica begins to save its writes, which take about 45 KiB.
+  replica.delay_storage_queue(ReplicaHost::kEvents, 1s);
+  world_.run_for(500ms);
+  ASSERT_EQ(read_abandoned_files(replica), "");
+  ASSERT_TRUE(has_staged_files());
+  // Any other space that becomes free is taken away.
+  uint64_t capacity = UINT64_MAX;
+  for (int step = 0; step < 3000 && has_staged_files(); ++step) {
+    capacity = std::min(capacity, disk.get_used_bytes() + (16 << 10));
+    disk.set_capacity(capacity);
+    world_.run_for(1ms);
+  }
+  ASSERT_FALSE(has_staged_files());
+  EXPECT_EQ(count_probe_hits("storage.state_discarded"), 0u);
+  wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
+  EXPECT_THAT(read_abandoned_files(replica), testing::HasSubstr(R"({"position":410,)"));
+}
+
 TEST_P(LossScenario, AbandonedWritesAfterADamagedLogRecordAreSaved) {
   options_.replica.history.segment_bytes = 2048;
   options_.replica.history.always_compress = true;

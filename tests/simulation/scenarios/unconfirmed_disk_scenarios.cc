@@ -52,6 +52,14 @@ class UnconfirmedDiskScenario : public RebootedDiskScenario {
     cluster_->set_forked_replicas(0);
   }
 
+  // The credits to bob remain, and the later one to alice is an expected failure.
+  void expect_known_loss_of_credit() {
+    world_.run_for(1s);
+    EXPECT_EQ(call_command(2, {"LEDGER.BALANCE", "bob"}).balance, 40);
+    const int64_t balance = call_command(2, {"LEDGER.BALANCE", "alice"}).balance;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(balance, 10), "balance");
+  }
+
   // Returns that of the next sync.
   ReplicaMask wait_for_designated_quorum() {
     const auto quorum = std::make_shared<std::optional<ReplicaMask>>();
@@ -133,8 +141,7 @@ TEST_P(UnconfirmedDiskScenario, KnownIssueConfirmationOfARolledBackDiskLosesItsC
   start_replicas({2, 3, 4});
   expect_wait({2, 3, 4});
   ASSERT_TRUE(get_replica(2).confirm_disk());
-  const int64_t balance = call_command(2, {"LEDGER.BALANCE", "alice"}).balance;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(balance, 10), "balance");
+  expect_known_loss_of_credit();
 }
 
 TEST_P(UnconfirmedDiskScenario, KnownIssueRollbackOfTwoDisksLosesTheirCommit) {
@@ -147,8 +154,7 @@ TEST_P(UnconfirmedDiskScenario, KnownIssueRollbackOfTwoDisksLosesTheirCommit) {
   crash_replicas({0, 1, 2});
   for (const ReplicaIndex index : {1, 2}) roll_back_disk(index, images[index - 1]);
   start_replicas({1, 2, 3, 4});
-  const int64_t balance = call_command(2, {"LEDGER.BALANCE", "alice"}).balance;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(balance, 10), "balance");
+  expect_known_loss_of_credit();
 }
 
 TEST_P(UnconfirmedDiskScenario, KnownIssuePowerLossTakesTheNewestWritesOfMemoryDurability) {
@@ -162,8 +168,7 @@ TEST_P(UnconfirmedDiskScenario, KnownIssuePowerLossTakesTheNewestWritesOfMemoryD
   world_.run_for(2s);
   ASSERT_TRUE(cluster_->accept_loss());
   world_.run_for(2s);
-  const int64_t balance = call_command(2, {"LEDGER.BALANCE", "alice"}).balance;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(balance, 10), "balance");
+  expect_known_loss_of_credit();
 }
 
 TEST_P(UnconfirmedDiskScenario, HolderOfALostWriteDoesNotResumeInAReusedView) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -25,6 +26,11 @@ class IdPeriodStorageTest : public testing::Test, public ExchangeCluster {
     const auto append_payload = [&](const SharedBytes& payload) {
       peers[0].log.emplace_back(payload, reference.execute_payload(payload));
     };
+    if (window_commands_ > 0) {
+      local.options.storage.dedup_retention = {window_commands_, window_commands_};
+      append_payload(std::make_shared<const Bytes>(
+          *reference.executor.propose_retention(local.options.storage.dedup_retention)));
+    }
     for (uint64_t position = 1; position <= kWriteCount; ++position) {
       append_payload(reference.build_batch({format_write(position)}));
       if (const auto payload = reference.executor.propose_period_end())
@@ -84,6 +90,8 @@ class IdPeriodStorageTest : public testing::Test, public ExchangeCluster {
     for (uint64_t position = 1; position <= kWriteCount; ++position)
       ASSERT_EQ(local.commit_line(format_write(position)), fmt::format("{} ok", position));
   }
+
+  uint64_t window_commands_ = 0;
 };
 
 TEST_F(IdPeriodStorageTest, RestartKeepsRetiredIds) {
@@ -112,6 +120,37 @@ TEST_F(IdPeriodStorageTest, HistoryRepairsTheMetadataOfARetiredRun) {
   const RunBlock& last_block = run->get_summary().record_blocks.back();
   damage_file(run->get_file(), last_block.offset + last_block.size + 30);
   expect_peers_records();
+}
+
+class RetentionPeriodStorageTest : public IdPeriodStorageTest {
+ protected:
+  RetentionPeriodStorageTest() {
+    window_commands_ = 10 * kWriteCount;
+    local.options.history.retention_bytes = 1;
+  }
+};
+
+TEST_F(RetentionPeriodStorageTest, KnownIssueRebuiltRunOfRetiredIdsKeepsItsFilter) {
+  execute_log_alone();
+  // The peers supply records, but neither a checkpoint nor their history.
+  is_history_served = false;
+  local.replica_count = 3;
+  for (const ReplicaIndex index : {1, 2}) {
+    for (const std::string_view method :
+         {PinCheckpointRequest::kMethod, ReadCheckpointFileRequest::kMethod}) {
+      local.servers.get_server(index).register_method(
+          method, [](ByteView) -> Result<Bytes> { return make_error("no checkpoint"); });
+    }
+  }
+  const auto count_retired_records = [&] {
+    return collect_metric_table(*local.storage).at("dedup_retired_records");
+  };
+  const double initial_count = count_retired_records();
+  const auto run = open_ordered_run();
+  ASSERT_NE(run, nullptr);
+  const RunBlock& last_block = run->get_summary().record_blocks.back();
+  damage_file(run->get_file(), last_block.offset + last_block.size + 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_retired_records(), initial_count), "initial_count");
 }
 
 TEST_F(IdPeriodStorageTest, RebuiltCheckpointHasTheSameTimes) {
