@@ -85,6 +85,38 @@ Each fix was undone by a patch, and up to 300 seeds ran. The five that were caug
 `FollowerThatIsFarBehindIsSentNoBatchesUntilItCatchesUp` now waits for the first batch before it counts. The simulated disk charges a task for all its reads
 at its start, so the injected slowness could outlast the counted 100 ms. Both assertions are unchanged, and a model that did not write the change checked it.
 
+## A second reading of later changes
+
+A model that had written none of them read these.
+
+| Change | Finding |
+|---|---|
+| `test_lost_hold_ids.py` damages records, not key prefixes | As strict: the assertions are the same, and the restore must still name the lost IDs. The other users of the old offset write at least 500 records to a run, whose first block then has records |
+| `test_earlier_id_loss.py` trims at 4,000 bytes | As strict: the setup still waits for a trim, and the tests assert nothing about the count of objects |
+| Two probes are exempt from the seeds | Each is asserted by the test that its exemption names. The seeds no longer have to reach them beside other faults |
+| `AbandonedWritesTakeTheSpaceOfTheStagedCheckpoint` was deleted | Coverage was lost. A later attempt of the saver had found other space. The scenario is back, takes that space away, and requires the staged files to go before the discard. All three seeds fail without the request |
+| `test_quoted_passwords.py` | Each case requires the exact error and the absence of the password |
+| `test_fault_that_a_slow_action_delays_is_still_injected` | It asserts only a lower bound on a time, so a slow host cannot fail it |
+| `AnnouncedSuccessorTest` replaces a test of the stop after 3 s | As strict: it has the three earlier cases. The invariant accepts the new suspension only beside a later epoch |
+| The simulator expects the exit of a member that only an abandoned generation has | Wider, but only for hosts of that generation, and only while a running voter lacks the member |
+
+Three new expected failures compared a balance with 10. In one seed that read had got an error, which also differs from 10. They now first
+require another account's balance.
+
+## Tests that failed now and then
+
+Each had failed while the host stole much of the CPU, or two suites shared one disk. Twenty-one process tests of the preceding commits passed
+20 runs each at a load average of 100 to 450.
+
+| Test | Cause | Change |
+|---|---|---|
+| Scenario 18 with a million commands, whose load took 45 s instead of under 30 s | The test paced its load by 1,000 requests for metrics in sequence, so the stalls of five event loops added up. Those were 65% of the load's time. Stalls also make the leader skip commands, which the test then tops up: by 26% in the failed run. In the runs that were measured, no proxy was blocked and the leader kept up | It asks the five replicas at once. With every node paused for about 30% of the time, the load took 18 s instead of 28 s, one run each. The limit is unchanged, so a slower host can still fail it |
+| `failover-pause` under TSan, with 192 errors | A proxy refuses commands after 1 s without a quorum. The host stole 21 cores, the failover took 0.93 s, and two proxies waited up to 1 s for a core. They share one scheduling group with the load generator | The three failover profiles assert a duration, so they have the mark `exclusive` now |
+| `test_promises_hold_during_faults`, seed 2, twice in the same 80 s | Starts of damaged replicas took 15 and 58 s on the shared disk. One then had a current log, and executed it from index 0. That pauses while too many checkpoints are pending, which is the likely cause of its lag; no metric was kept | None. It passed 11 runs under load |
+| The window test of `test_restore_damage.py` | Its 60 s include about 400 commits in sequence, so it fails once a commit takes 150 ms. That replica had needed 13 s to start | None. The wait took 9 s at a load average of 300, and 20 runs passed |
+
+The random seeds still have no former voters that renew beside serving ones. The host was too busy to sweep such a fault over enough seeds.
+
 ## Wrong guesses
 
 - That no reference segment ends after a few writes. The tests' patterns matched only `*.segment`.
@@ -92,3 +124,4 @@ at its start, so the injected slowness could outlast the counted 100 ms. Both as
 - That gaps of 35 ms beside an isolated relay came from retrying it. They were disk reads for old request IDs.
 - That excluding the attempts after a region's loss suffices. An earlier refused attempt of the same ID then made its effect a violation.
 - That a voter enters a generation unconfirmed only while its reboot is unconfirmed. The seal may have the token of an earlier boot, or the token's file may be damaged.
+- That colliding streams made the leader skip commands in scenario 18. The skips came only with pauses of the nodes.
