@@ -18,8 +18,22 @@
   record is dropped, two cases have the same state and command, and need opposite answers: an ID that committed, with a `SINCE` of the
   old log, and an ID that was never sent, with the same number from the new log. That holds only while nothing records the end of the
   lost log, and the history is not searched.
-- **Left to try:** 10 million writes are 33 s at the peak rate. A restore often knows where the abandoned log ended, so a `SINCE` up to there could count
-  as the branch point. A retained history also still has the write.
+- **Not tried:** A search of the retained history. Replicas trim it differently, so it cannot decide whether a cancel commits.
 - **Tests:** `test_since_of_a_replaced_log_cancels_no_committed_write`, which was the expected failure, and in `ExactSinceTest`
   `SinceAfterAnExpiredUseOfTheIdSettlesNothing`, `DeferredCancelFindsAnExpiredUseOnDisk` and `NoCopyOfABatchCancelsAfterForgotten`.
   All fail without the fix. `KnownIssueSinceFarAfterAnExpiredUseCancelsTheId` shows the rest.
+
+## A failed attempt: the known end of the replaced log
+
+The restore stored its source's end as `id_loss_position`, so every `SINCE` up to there got `FORGOTTEN`. It also added that end to the origin hash, since
+replicas with different ends would commit different cancels. On real processes, a log of 3,082 writes was restored to position 81, with a batch age of 1,000:
+
+| Source | Without the change | With it |
+|---|---|---|
+| A backup at 3,082, with `--position 81` | `cancelled` | `FORGOTTEN`, also for an unsent ID with a `SINCE` of the new log |
+| A backup at 81 | `cancelled` | `cancelled` |
+| One backup at each of 81, 82 and 3,082 for the three replicas | `cancelled` | The cluster does not start |
+
+It was not kept. The third row breaks restores that work today. An entry of the first leader could agree on one end, but that
+needs a new kind of entry and a new manifest version, and helps only in the first row. A source that has the writes needs to give none up, so the second row is the usual loss. There, and after `accept-loss`,
+the end was only on the lost disks. The same backup and command result if the lost log ended at 81, where an unsent ID must be cancelled.
