@@ -121,7 +121,8 @@ void ClusterControl::finish_tracing(const Endpoints& endpoints, StageBreakdown& 
       admin_->call_all(config_.proxies, "trace", {{"sample_interval", 0}}, kTraceTimeout);
   for (size_t index = 0; index < responses.size(); ++index) {
     const NodeConfig& proxy = config_.proxies[index];
-    const Result<SocketAddress> address = SocketAddress::resolve(proxy.client_address);
+    const Result<std::string> name = find_reachable_address(proxy);
+    const Result<SocketAddress> address = name ? SocketAddress::resolve(*name) : name.get_error();
     if (!responses[index] || !address) continue;
     const auto server = std::ranges::find(endpoints.servers, *address, &Endpoint::address);
     for (const nlohmann::json& words : responses[index]->at("traces")) {

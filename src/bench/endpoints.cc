@@ -4,7 +4,6 @@
 
 #include "check/resp.h"
 #include "config/address.h"
-#include "config/config.h"
 #include "net/tcp_stream.h"
 #include "net/tls_error.h"
 #include "os/text_file.h"
@@ -44,6 +43,13 @@ Result<Bytes> encode_handshake_command(const ClientOptions& options) {
 
 }  // namespace
 
+Result<std::string> find_reachable_address(const NodeConfig& proxy) {
+  CIDREL_ASSIGN_OR_RETURN(const HostPort client, parse_host_port(proxy.client_address));
+  if (client.host != "0.0.0.0" && client.host != "::") return proxy.client_address;
+  CIDREL_ASSIGN_OR_RETURN(const HostPort node, parse_host_port(proxy.address));
+  return format_host_port({node.host, client.port});
+}
+
 Result<std::vector<ServerName>> list_server_names(const ClientOptions& options) {
   std::vector<ServerName> names;
   for (const std::string& address : options.addresses) {
@@ -53,8 +59,10 @@ Result<std::vector<ServerName>> list_server_names(const ClientOptions& options) 
   if (!names.empty()) return names;
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
   if (config.proxies.empty()) return make_error("{} lists no proxy", options.config_path);
-  for (const NodeConfig& proxy : config.proxies)
-    names.push_back({proxy.client_address, proxy.zone});
+  for (const NodeConfig& proxy : config.proxies) {
+    CIDREL_ASSIGN_OR_RETURN(const std::string address, find_reachable_address(proxy));
+    names.push_back({address, proxy.zone});
+  }
   return names;
 }
 

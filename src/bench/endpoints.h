@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "bench/options.h"
+#include "config/config.h"
 #include "net/socket_address.h"
 
 namespace cidrel::bench {
@@ -31,6 +32,9 @@ struct ServerName {
   std::string zone;
 };
 
+// Returns `proxy.client_address`, with the host of `proxy.address` in place of a wildcard, which
+// would reach the local host's proxy.
+Result<std::string> find_reachable_address(const NodeConfig& proxy);
 // Uses `options.addresses` if there are any, otherwise the proxies of the configuration file.
 Result<std::vector<ServerName>> list_server_names(const ClientOptions& options);
 Result<Endpoint> resolve_server(const ServerName& name);

@@ -187,6 +187,15 @@ def test_proxy_of_another_cluster_than_the_configured_one_is_refused(cluster, tm
     assert is_open(client, "due")
 
 
+def test_local_proxy_does_not_answer_for_the_wildcard_of_another_host(cluster, tmp_path):
+    port = cluster.get_client_port()
+    config_path = tmp_path / "remote.toml"
+    config_path.write_text(cluster.config_path.read_text().replace(
+        f'"127.0.0.1:{port}"', f'"0.0.0.0:{port}"').replace("127.0.0.1", "127.0.0.2"))
+    result = run_command(BINARY, "expire-holds", "--once", "--config", config_path, check=False)
+    assert result.returncode == 1 and f"127.0.0.2:{port}" in result.stderr
+
+
 def test_start_during_an_outage_waits_for_the_proxy(cluster):
     open_hold(cluster.connect_client(), "due")
     cluster.stop_node("proxy-0")

@@ -1,0 +1,8 @@
+# `expire-holds --config` took the local proxy for every proxy
+
+- **Found by:** An independent tester (a model), by reading.
+- **Symptom:** With `client_address = "0.0.0.0:7400"` in each table, every connection reached the tool's own host. That proxy shares a wrong
+  clock, so it would confirm it in the name of all. On a host without a proxy, nothing expired.
+- **Cause:** The tool connected to the address on which a proxy listens.
+- **Fix:** For a wildcard, it and `bench` use the host of the proxy's `address`.
+- **Test:** `test_local_proxy_does_not_answer_for_the_wildcard_of_another_host`, which fails without the fix.
