@@ -329,7 +329,9 @@ std::optional<EntryTokens> ReplicaHost::issue_tokens() {
   if (!get_node() || is_paused()) return std::nullopt;
   const Result<EntryTokens> tokens = node_->get_generations().issue_tokens();
   // Until the disk is confirmed, a restart of the process counts as the reboot again.
-  if (tokens && !is_rebooted_) issued_boot_ids_.insert(tokens->boot_id);
+  // So does one before the first durable record, since a high-water mark of 0 counts as missing.
+  if (tokens && !is_rebooted_ && node_->get_wal().get_durable_sequence() != WalSequence{})
+    issued_boot_ids_.insert(tokens->boot_id);
   return tokens ? std::optional(*tokens) : std::nullopt;
 }
 
