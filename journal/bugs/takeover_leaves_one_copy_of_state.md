@@ -10,6 +10,6 @@
   replaced checkpoint's, and a voter no longer replays the whole log in its place.
 - **Rejected:** Verifying the log through the source's stored pages. It fails once the source has released them.
 - **Cost:** A replaced log is discarded only after a download, and needs a source with an intact checkpoint.
-- **Limit:** The source must still answer once between the discard and the publication, usually within a second. For a full disk,
+- **Limit:** The source had to [answer once more](staged_checkpoint_needs_its_source.md) after the discard. For a full disk,
   see [a later find](tight_disk_takeover_discards_first.md).
 - **Test:** `LaggingReplicaKeepsItsStateUntilItHasTheSourcesCheckpoint`.

@@ -12,6 +12,7 @@ namespace {
 // In units of TransferOptions::retry_delay.
 constexpr int kMaxPauseLength = 40;
 constexpr int kPausePeriod = 400;
+constexpr Duration kStagedSourceTimeout = 2s;
 
 DownloadEnvironment select_subdirectory(DownloadEnvironment environment, std::string_view name) {
   environment.staging_directory = join_path(environment.staging_directory, name);
@@ -39,7 +40,10 @@ void CheckpointExchange::request_transfer(LogIndex minimum_index, std::vector<Re
 void CheckpointExchange::stage_replacement(LogIndex minimum_index,
                                            std::vector<ReplicaIndex> sources, View commit_view,
                                            const LocalState& state) {
-  if (!staging_index_ || minimum_index == LogIndex()) cancel_transfer();
+  if (!staging_index_ || minimum_index == LogIndex()) {
+    cancel_transfer();
+    transfer_.forget_staged_checkpoint();
+  }
   if (minimum_index == LogIndex()) return;
   staging_index_ = state.committed_index;
   staging_source_count_ = sources.size();
@@ -61,6 +65,14 @@ void CheckpointExchange::cancel_transfer() {
 void CheckpointExchange::update_transfer(const LocalState& state) {
   if (staging_index_ == state.committed_index) return;
   if (state.is_installing || staging_index_) return cancel_transfer();
+  if (state.committed_index != LogIndex()) transfer_.forget_staged_checkpoint();
+  // The discard has left the staged files as the only copy of the state beside the source's.
+  if (const auto source = transfer_.find_staged_source(); source && is_staged_install_due_) {
+    return transfer_.request({.minimum_index = {1},
+                              .sources = {*source},
+                              .is_log_empty = true,
+                              .installs_staged_files = true});
+  }
   // After a rebuild, execution of the local log may supply what the peers have lost.
   const Position max_gap_position =
       !state.is_repairing || state.has_rebuild_failed ? kMaxPosition : Position();
@@ -110,6 +122,11 @@ void CheckpointExchange::run_maintenance(MonotonicTime now, const LocalState& st
     next_pause_time_ = now + kPausePeriod * options_.retry_delay;
   }
   if (now >= pause_end_time_) is_pausing_ = false;
+  const bool awaits_source =
+      transfer_.find_staged_source() && !staging_index_ && !state.is_installing;
+  staged_install_time_ =
+      awaits_source ? std::min(staged_install_time_, now + kStagedSourceTimeout) : kNever;
+  is_staged_install_due_ = now >= staged_install_time_;
   update_transfer(state);
   if (needs_staging_space_.exchange(false) && staging_index_ && staging_source_count_ > 1)
     transfer_.remove_staged_files();

@@ -99,6 +99,9 @@ class CheckpointExchange {
   std::optional<LogIndex> staging_index_;  // The committed index at the last stage_replacement().
   size_t staging_source_count_ = 0;
   bool is_staging_paused_ = false;
+  // When the staged checkpoint is installed after a discard, unless a source answers first.
+  MonotonicTime staged_install_time_ = kNever;
+  bool is_staged_install_due_ = false;
   std::atomic<bool> needs_staging_space_ = false;
   Position requested_max_gap_position_ = kMaxPosition;
   Position last_held_position_ = kMaxPosition;

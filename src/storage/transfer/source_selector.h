@@ -21,6 +21,8 @@ struct TransferRequest {
   // Of the state that those files replace. An entry of a later epoch follows all that the new log
   // has kept of that state, so a checkpoint with one suffices whatever its index.
   uint64_t replaced_epoch = 0;
+  // Installs the checkpoint that such a request has staged, without the source's answer.
+  bool installs_staged_files = false;
 };
 
 // Chooses the checkpoint for each round of a transfer. It stays with one source while that keeps

@@ -168,14 +168,17 @@ MonotonicTime StateTransfer::poll(MonotonicTime now) {
 }
 
 void StateTransfer::start_round() {
+  const auto staged = request_->installs_staged_files ? staged_checkpoint_ : std::nullopt;
   submit(
       workers_.front(),
-      [this, request = *request_, downloaded_index = downloaded_index_,
+      [this, staged, request = *request_, downloaded_index = downloaded_index_,
        local_position = history_.get_last_position(),
        unverified_position = is_prefix_compared_
                                  ? Position{}
                                  : history_.get_last_position()]() -> Result<DownloadPlan> {
-        CIDREL_ASSIGN_OR_RETURN(auto choice, selector_.pin_checkpoint(request, downloaded_index));
+        CIDREL_ASSIGN_OR_RETURN(auto choice,
+                                staged ? Result<SourceSelector::Choice>(*staged)
+                                       : selector_.pin_checkpoint(request, downloaded_index));
         if (request.only_stages_files) {
           CIDREL_ASSIGN_OR_RETURN(DownloadPlan plan,
                                   plan_download(environment_, choice.source,
@@ -203,7 +206,8 @@ void StateTransfer::start_round() {
         return plan_download(environment_, choice.source, std::move(choice.manifest),
                              request.damaged_names);
       },
-      [this](DownloadPlan plan) {
+      [this, is_staged = staged.has_value()](DownloadPlan plan) {
+        if (!is_staged || !plan.missing_files.empty()) forget_staged_checkpoint();
         is_prefix_compared_ = plan.manifest->summary.position >= history_.get_last_position();
         progress_.source = plan.source;
         progress_.checkpoint_index = plan.manifest->get_index();
@@ -351,6 +355,7 @@ void StateTransfer::finish_round(MonotonicTime now) {
   }
   if (request_->only_stages_files) {
     progress_.has_staging_ended = true;
+    staged_checkpoint_ = {plan_->source, *plan_->manifest};
     return abandon_round();
   }
   Worker& worker = workers_.front();
@@ -376,6 +381,7 @@ void StateTransfer::finish_round(MonotonicTime now) {
                   "fetched the checkpoint at index {} ({} bytes) from {}", downloaded_index_,
                   progress_.total_bytes, describe_replica(plan_->source));
         ++finished_count_;
+        forget_staged_checkpoint();
         fetched_index_ = downloaded_index_;
         cancel();
         fetched_ = fetched;

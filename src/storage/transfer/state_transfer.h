@@ -56,6 +56,12 @@ class StateTransfer {
   void set_min_free_bytes(uint64_t byte_count) { min_free_bytes_ = byte_count; }
   // Starts to remove the staged files. Returns false if they may still be in use.
   bool remove_staged_files();
+  // The source of the checkpoint that TransferRequest::only_stages_files has completed, until a
+  // later round has pinned another.
+  std::optional<ReplicaIndex> find_staged_source() const {
+    return staged_checkpoint_ ? std::optional(staged_checkpoint_->source) : std::nullopt;
+  }
+  void forget_staged_checkpoint() { staged_checkpoint_.reset(); }
 
   // Call it after each task completion, and at the returned time.
   MonotonicTime poll(MonotonicTime now);
@@ -109,6 +115,7 @@ class StateTransfer {
   SourceSelector selector_;  // Used only by the first worker's tasks.
   std::optional<TransferRequest> request_;
   std::optional<DownloadPlan> plan_;
+  std::optional<SourceSelector::Choice> staged_checkpoint_;
   Position checked_position_;  // This plan has staged the history through it within the limit.
   uint64_t round_number_ = 0;
   LogIndex downloaded_index_;

@@ -135,19 +135,20 @@ TEST_P(GapVoteScenario, TransferSkipsAHistoryGapAfterTheEntriesThatItHolds) {
   EXPECT_GT(count_missing_entries(2), 0u);
 }
 
-TEST_P(GapVoteScenario, KnownIssueRebootedReplicaVotesOnlyAfterItsFetch) {
+TEST_P(GapVoteScenario, KnownIssueReplicaThatNeedsACheckpointVotesOnlyAfterItsTransfer) {
+  options_.replica.storage.transfer.bytes_per_second = 1000;
   start_cluster_with_trimmed_log();
-  get_replica(2).lose_power();
-  const RuleId rule = drop_calls_of_replica_2();
+  world_.run_for(300ms);
   get_replica(2).start();
-  wait_until("the registration",
-             [&] { return get_replica(2).get_status().disk_state == DiskState::kRegistered; });
+  wait_until("a transfer",
+             [&] { return count_probe_hits("protocol.state_transfer_requested") > 0; });
+  world_.run_for(1s);
   get_replica(1).crash();
   const Attempt& write = send_command(0, {"LEDGER.CREDIT", "waiting", "alice", "1"});
   world_.run_for(300ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap(2) && write.is_finished), "has_gap");
-  get_network().remove_rule(rule);
-  commit_credits(0, "alice", 1);
+  ASSERT_EQ(count_probe_hits("storage.transfer_adopted"), 0u);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write.is_finished), "is_finished");
+  verifies_history_ = false;
 }
 
 TEST_P(GapVoteScenario, EntriesAreAcknowledgedOnlyOnceDurable) {

@@ -16,6 +16,33 @@ class SecondLossScenario : public Scenario {
     world_.run_for(1s);
     wait_for_convergence();
   }
+
+  // Replica 1 lags, and has staged the checkpoint of replica 0.
+  void lose_source_after_discard() {
+    verifies_history_ = false;
+    options_.replica_count = 5;
+    options_.replica.wal.catch_up_bytes = 0;
+    options_.replica.history.retention_bytes = 1;
+    start_cluster();
+    commit_credits(0, "alice", 200);
+    wait_for_convergence();
+    world_.run_for(300ms);
+    get_replica(1).stop_cleanly();
+    const size_t first_lost_attempt = cluster_->get_history().size();
+    commit_credits(0, "alice", 600);
+    world_.run_for(300ms);
+    for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).wipe_disk();
+    // No empty disk may copy the checkpoint first.
+    get_network().add_rule({.sources = get_replica_mask(2), .types = 0, .drops_calls = true});
+    for (const ReplicaIndex index : {1, 2}) get_replica(index).start();
+    world_.run_for(1s);
+    ASSERT_TRUE(cluster_->accept_loss());
+    wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
+
+    cluster_->exclude_attempts(first_lost_attempt, cluster_->get_history().size());
+    get_replica(0).wipe_disk();
+    get_network().remove_all_rules();
+  }
 };
 INSTANTIATE_TEST_SUITE_P(, SecondLossScenario, testing::Values(1, 2),
                          testing::PrintToStringParamName());
@@ -78,32 +105,25 @@ TEST_P(SecondLossScenario, LaggingReplicaKeepsItsStateUntilItHasTheSourcesCheckp
   wait_for_convergence();
 }
 
-TEST_P(SecondLossScenario, KnownIssueSourceIsLostJustAfterTheDiscard) {
-  verifies_history_ = false;
-  options_.replica_count = 5;
-  options_.replica.wal.catch_up_bytes = 0;
-  options_.replica.history.retention_bytes = 1;
-  start_cluster();
-  commit_credits(0, "alice", 200);
-  wait_for_convergence();
-  world_.run_for(300ms);
-  get_replica(1).stop_cleanly();
-  const size_t first_lost_attempt = cluster_->get_history().size();
-  commit_credits(0, "alice", 600);
-  world_.run_for(300ms);
-  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).wipe_disk();
-  // No empty disk may copy the checkpoint first.
-  get_network().add_rule({.sources = get_replica_mask(2), .types = 0, .drops_calls = true});
-  for (const ReplicaIndex index : {1, 2}) get_replica(index).start();
-  world_.run_for(1s);
-  ASSERT_TRUE(cluster_->accept_loss());
-  wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
-
-  cluster_->exclude_attempts(first_lost_attempt, cluster_->get_history().size());
-  get_replica(0).wipe_disk();
-  get_network().remove_all_rules();
+TEST_P(SecondLossScenario, StagedCheckpointIsInstalledWithoutItsSource) {
+  ASSERT_NO_FATAL_FAILURE(lose_source_after_discard());
   cluster_->start_all();
-  world_.run_for(5s);
+  world_.run_for(10s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  const std::string log_id = format_log_id(get_replica(1).get_status().lineage.id);
+  wait_until("proxy 0 to follow the new log", [&] {
+    const ProxyStatus status = cluster_->get_proxy(0).get_status();
+    return status.is_ready && status.log_id == log_id;
+  });
+  const auto reply = call_command(0, {"LEDGER.BALANCE", "alice"});
+  EXPECT_EQ(reply.balance, 800) << reply.status;
+}
+
+TEST_P(SecondLossScenario, KnownIssueRestartForgetsTheStagedCheckpoint) {
+  ASSERT_NO_FATAL_FAILURE(lose_source_after_discard());
+  get_replica(1).crash();
+  cluster_->start_all();
+  world_.run_for(10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(get_replica(1).get_status().commit_position, Position{200}),
                           "commit_position");
 }
