@@ -6,7 +6,7 @@
 - **Fix:** If the member is reachable, the command has the voters read their history through `history.verify`, 4 MiB a call, and
   waits for the repairs. A replica keeps no state for that. `set-voters` needs none of it, since it deletes no copy.
 - **Cost:** A removal takes as long as reading the history. Voters of 0.4.0 are named and not verified.
-- **Not covered:** The write-ahead log after the last segment, as a tester showed. A sole voter with a corrupt block there fails at its next start.
+- **Later find:** It missed [the write-ahead log after the last segment](removal_trusts_unread_wal.md).
 - **Open:** Erasing a disk involves no command. Its replacement verifies what it copies, so the loss needs unnoticed damage of the same
   entry on every other replica. Until a block is read, a replica with a corrupt one has the same memory and metadata as an intact one.
 - **Tests:** `test_removal_waits_for_the_repair_of_an_unread_corrupt_block`, which fails with the earlier binary, and

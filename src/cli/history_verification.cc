@@ -1,30 +1,68 @@
 #include "cli/history_verification.h"
 
 #include <future>
+#include <thread>
 
 #include "cli/cluster_status.h"
 #include "cli/replica_survey.h"
 #include "clock/software_clock.h"
 #include "history/types/history_read.h"
 #include "net/old_release.h"
+#include "os/entropy.h"
+#include "storage/transfer/transfer_messages.h"
 
 namespace cidrel {
 namespace {
 
 constexpr Duration kVerificationCallTimeout = 15s;
 constexpr Duration kVerificationReportInterval = 5s;
+constexpr Duration kCheckpointTimeout = 60s;
+constexpr Duration kCheckpointPollInterval = 20ms;
+
+// The prefix of the request is that of LogRpcClient.
+template <typename... Values>
+Result<Bytes> call_voter(AdminClient& client, const NodeConfig& voter, LogId log_id,
+                         std::string_view method, const Values&... values) {
+  return client.get_rpc_client().call(voter.address, method, encode_values(log_id, values...),
+                                      kVerificationCallTimeout);
+}
+
+// Returns once a checkpoint and the history's segments cover the entries through `index`.
+Status wait_for_checkpoint(AdminClient& client, const NodeConfig& voter, LogId log_id,
+                           LogIndex index) {
+  const uint64_t lease_id = generate_random_integer();
+  const MonotonicTime deadline = read_monotonic_time() + kCheckpointTimeout;
+  for (;; std::this_thread::sleep_for(kCheckpointPollInterval)) {
+    const Result<Bytes> manifest =
+        call_voter(client, voter, log_id, PinCheckpointRequest::kMethod, kTransferVersion,
+                   PinCheckpointRequest{lease_id, index, /*requests_checkpoint=*/true});
+    if (manifest) break;
+    if (manifest.get_error().error_number != EAGAIN) return manifest.get_error();
+    if (read_monotonic_time() > deadline) {
+      return make_error("it has written no checkpoint within {} s: {}", kCheckpointTimeout / 1s,
+                        manifest.get_error().message);
+    }
+  }
+  // Otherwise the lease expires.
+  std::ignore = call_voter(client, voter, log_id, ReleaseCheckpointRequest::kMethod,
+                           kTransferVersion, ReleaseCheckpointRequest{lease_id});
+  return {};
+}
 
 Status verify_voter_history(AdminClient& client, const NodeConfig& voter) {
   const nlohmann::json fields = fetch_node_statuses(client, {voter}).front();
   CIDREL_ASSIGN_OR_RETURN(const auto status, parse_reachable_status(fields));
   if (!status) return make_error("{}", get_node_reason(fields));
+  const LogId log_id = status->lineage.id;
+  // Only a start reads the write-ahead log after the checkpoint, so that part must become obsolete.
+  const LogIndex applied_index{fields.value("applied_index", uint64_t{0})};
+  Status checkpoint_status;
+  if (status->commit_position != Position())
+    checkpoint_status = wait_for_checkpoint(client, voter, log_id, applied_index);
   MonotonicTime report_time = read_monotonic_time() + kVerificationReportInterval;
   for (PositionRange range{{1}, status->commit_position}; range.get_count() > 0;) {
-    // The prefix is that of LogRpcClient.
     CIDREL_ASSIGN_OR_RETURN(const Bytes reply,
-                            client.get_rpc_client().call(voter.address, kHistoryVerifyMethod,
-                                                         encode_values(status->lineage.id, range),
-                                                         kVerificationCallTimeout));
+                            call_voter(client, voter, log_id, kHistoryVerifyMethod, range));
     const std::optional<Position> next = decode_value<Position>(reply);
     if (!next || *next <= range.first)
       return make_error("malformed {} response", kHistoryVerifyMethod);
@@ -35,7 +73,7 @@ Status verify_voter_history(AdminClient& client, const NodeConfig& voter) {
                  range.get_count());
     }
   }
-  return {};
+  return checkpoint_status;
 }
 
 }  // namespace

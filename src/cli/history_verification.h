@@ -6,8 +6,9 @@
 
 namespace cidrel {
 
-// Makes the reachable `voters` read their whole history, so that they find corrupt blocks while
-// another member can still supply the entries. Each then reports the damage until it is repaired.
+// Makes the reachable `voters` write a checkpoint and read their whole history, so that they find
+// corrupt blocks while another member can still supply the entries. Each then reports the damage
+// until it is repaired.
 // Blocks. Fails if no voter has finished, although its release has the method.
 Status verify_voter_histories(AdminClient& client, const std::vector<NodeConfig>& voters);
 

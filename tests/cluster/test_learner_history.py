@@ -73,6 +73,21 @@ def test_removal_waits_for_the_repair_of_an_unread_corrupt_block(start_cluster):
     assert read_request_ids(cluster) == request_ids
 
 
+def test_removal_leaves_no_write_only_in_a_corrupt_block_of_the_wal(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    request_ids = append_entries(cluster, "corrupt", 1) + append_entries(cluster, "entry", 200)
+    cluster.wait_until_ready()
+    segment = min((cluster.get_data_directory("replica-0") / "wal").glob("segment-*"))
+    flip_bit(segment, segment.read_bytes().index(b"x" * 20))
+    cluster.run_with_config("member", "remove", "replica-1")
+    cluster.stop_node("replica-0")
+    cluster.start_node("replica-0")
+    cluster.wait_until_ready("replica-0", "proxy-0")
+    assert read_request_ids(cluster) == request_ids
+
+
 @pytest.mark.parametrize("voter_count", [1, 3])
 def test_voters_replace_damaged_checkpoints_with_a_learners(start_cluster, voter_count):
     cluster = start_cluster("--replicas", voter_count, "--proxies", 1,
