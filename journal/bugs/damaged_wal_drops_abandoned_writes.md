@@ -5,5 +5,5 @@
 - **Cause:** The replay ends at the damage, and the start makes orphans of the later segments. The saver read neither those nor the later records.
 - **Fix:** It saves both. An entry with a lost record gets an omission line, and a batch whose key is lost gets index 0.
 - **Cost:** A write can be in two files.
-- **Limit:** Only a recovering voter keeps the later records in memory, so a learner saves only its orphans.
+- **Later find:** It did not cover [learners](damaged_learner_drops_abandoned_writes.md).
 - **Test:** `AbandonedWritesAfterADamagedLogRecordAreSaved`. It fails without the fix.

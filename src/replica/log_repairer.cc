@@ -103,16 +103,16 @@ void LogRepairer::register_methods(RpcRegistry& registry) {
 }
 
 void LogRepairer::poll(MonotonicTime now, Replica& replica) {
-  if (is_finished_) return;
-  if (!replica.is_recovering()) {
+  if (!fragments_) return;
+  if (!is_finished_ && !replica.is_recovering()) {
     is_finished_ = true;
-    runner_->submit(
-        [this] {
-          merged_ = {};
-          const std::lock_guard lock(mutex_);
-          fragments_.reset();
-        },
-        {});
+    runner_->submit([this] { merged_ = {}; }, {});
+  }
+  if (is_finished_) {
+    // A learner may yet find that an accepted loss has given these entries up, and then saves them.
+    if (peer_list_.get_own_index() == kLearnerIndex && !replica.is_log_serving()) return;
+    const std::lock_guard lock(mutex_);
+    runner_->submit([fragments = std::move(fragments_)]() mutable { fragments.reset(); }, {});
     return;
   }
   if (std::exchange(has_attempt_ended_, false)) {

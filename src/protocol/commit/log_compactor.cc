@@ -47,6 +47,11 @@ void LogCompactor::update(LogIndex final_index) {
   if (context_.state == ReplicaState::kRecovering &&
       context_.peers.select([](const Peer& peer) { return peer.heartbeat.is_leading; }) == 0)
     return;
+  // Likewise on a learner, whose log does not grow without a source.
+  if (context_.state == ReplicaState::kLearning && context_.peers.select([&](const Peer& peer) {
+        return peer.is_alive(context_.now.monotonic);
+      }) == 0)
+    return;
   // An unverified disk must not be written to: that would hide that it is an old one.
   if (context_.state != ReplicaState::kRestarting && index == checkpoint_index_) {
     release_wal(checkpoint_index_ != context_.metadata.get().checkpoint_index, final_index);
