@@ -31,7 +31,7 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
                                   self.headers.get("range"), request_body)
         time.sleep(store.latency_s + (len(request_body) + len(body)) / store.bytes_per_second)
         self.send_response(status)
-        for name, value in {"content-length": len(body), **headers}.items():
+        for name, value in {"content-length": len(body), **store.headers, **headers}.items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body)
@@ -61,6 +61,7 @@ class MockS3(http.server.ThreadingHTTPServer):
         self.latency_s = latency_s
         self.bytes_per_second = bytes_per_second
         self.objects = {}
+        self.headers = {}  # Of every response.
         self.downloads = []  # The key and the size of each.
         self.clear_faults()
         threading.Thread(target=self.serve_forever, daemon=True).start()

@@ -241,6 +241,32 @@ def test_recent_and_empty_objects_are_losses_despite_expiry(start_archiving_clus
             cluster.connect_client().execute_command("LOG.READ", position, 1)
 
 
+def test_lost_object_is_no_expiry_before_the_age_that_the_store_reports(start_archiving_cluster,
+                                                                        store):
+    def set_expiry_date(date):
+        store.headers = {"last-modified": "Wed, 01 Jan 2025 10:30:00 GMT",
+                         "x-amz-expiration": f'expiry-date="{date} 00:00:00 GMT", rule-id="log"'}
+
+    def read_error():
+        with pytest.raises(redis.ResponseError) as error:
+            cluster.connect_client().execute_command("LOG.READ", 1, 1)
+        return str(error.value)
+
+    set_expiry_date("Mon, 13 Jan 2025")  # The rule has 11 days.
+    cluster = start_archiving_cluster(*RETENTION_OPTIONS, "--set", "log.archive_expires=true")
+    append_entries(cluster, 1, 1500)
+    wait_for_trim(cluster, 1000)
+    # The time marks become 10 days old.
+    for key in [key for key in list(store.objects) if key.endswith(".time")]:
+        older_key = re.sub(r"(?<=times/)\d+", lambda time: f"{int(time[0]) - 864000:012}", key)
+        store.objects[older_key] = store.objects.pop(key)
+    for key in find_keys(store, 1):
+        del store.objects[key]
+    assert "is missing from the archive" in read_error()
+    set_expiry_date("Sun, 12 Jan 2025")
+    wait_until(lambda: read_error().startswith("TRIMMED"))
+
+
 def test_replicas_start_and_commit_without_the_credentials_file(start_archiving_cluster, tmp_path):
     cluster = start_archiving_cluster()
     append_entries(cluster, 1, 600)

@@ -47,6 +47,20 @@ void add_page_hashes(const HistoryPage& page, bool is_first, std::optional<Hash1
   if (hash) hash = *hash + hashes.back() - hashes.front();
 }
 
+// Returns the age of an entry below which the store's lifecycle rule has not deleted its object.
+Result<Duration> find_min_expiry_age(const HistoryArchive& archive, const ArchiveForks& forks,
+                                     TaskRunner* runner) {
+  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive.list_objects(forks, Position{1}, runner));
+  if (objects.empty()) return kMinExpiryAge;
+  const Result<ObjectPart> part =
+      archive.get_store().get_object(objects.back().key, {.size = 1}, runner);
+  if (!part && !indicates_unreadable_entry(part.get_error())) return part.get_error();
+  if (!part || !part->lifetime) return kMinExpiryAge;
+  // The store rounds the rule's days up to the next midnight.
+  const auto rule_age = std::chrono::floor<std::chrono::days>(*part->lifetime - 1s);
+  return kMinExpiryAge + std::max<Duration>(rule_age - 24h, {});
+}
+
 // Compresses entries from the start of `range` into `content`, and returns what its download must
 // show.
 Result<ObjectComparison> encode_segment(const HistorySource& source, PositionRange range,
@@ -352,8 +366,9 @@ Status HistoryArchive::add_time_mark(uint64_t log_id, Position position, const H
 
 Result<Position> HistoryArchive::find_first_recent_position(const ArchiveForks& forks,
                                                             TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(const Duration min_age, find_min_expiry_age(*this, forks, runner));
   const std::string start_key =
-      format_time_mark_key({.time_s = (read_wall_time() - kMinExpiryAge) / 1s + 1});
+      format_time_mark_key({.time_s = std::max<int64_t>((read_wall_time() - min_age) / 1s + 1, 0)});
   CIDREL_ASSIGN_OR_RETURN(const auto keys, store_->list_keys(join_path(cluster_id_, "times"),
                                                              start_key, kListCount, runner));
   const std::vector<DirectoryRange> branches = list_directory_ranges(forks);

@@ -100,7 +100,8 @@ class HttpConnection {
     if (write_failure || !parser->keep_alive() || buffer.size() > 0) socket_.close();
     auto& response = parser->get();
     return {response.result_int(), std::string(response[http::field::content_range]),
-            std::move(response.body())};
+            std::move(response.body()), std::string(response[http::field::last_modified]),
+            std::string(response["x-amz-expiration"])};
   }
 
   template <typename Start>

@@ -37,6 +37,8 @@ struct HttpResponse {
   unsigned status = 0;
   std::string content_range;
   Bytes body;
+  std::string last_modified;
+  std::string expiration;  // The header x-amz-expiration.
 };
 
 // Thread-safe. Concurrent requests use separate connections, which later requests reuse.

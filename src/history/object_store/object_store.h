@@ -24,6 +24,7 @@ struct ByteRange {
 struct ObjectPart {
   Bytes content;  // Shorter than its range only at the end of the object.
   uint64_t object_bytes = 0;
+  std::optional<Duration> lifetime;  // From its upload until its expiry, if the store tells both.
 };
 
 // Objects by key. A key is a relative path of letters, digits, '-', '.' and '/'. Calls block and

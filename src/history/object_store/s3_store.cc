@@ -6,6 +6,7 @@
 #include <boost/property_tree/ptree.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <charconv>
+#include <ctime>
 #include <regex>
 #include <sstream>
 #include <thread>
@@ -92,6 +93,24 @@ int classify_failure(unsigned status, std::string_view code) {
   return is_transient ? EAGAIN : 0;
 }
 
+// Returns the Unix time of the HTTP date that `text` begins with.
+std::optional<time_t> parse_http_date(const std::string& text) {
+  std::tm fields{};
+  if (strptime(text.c_str(), "%a, %d %b %Y %H:%M:%S GMT", &fields) == nullptr) return std::nullopt;
+  return timegm(&fields);
+}
+
+std::optional<Duration> parse_lifetime(const HttpResponse& response) {
+  constexpr std::string_view kDatePrefix = "expiry-date=\"";
+  constexpr std::chrono::seconds kMaxLifetime = std::chrono::years(100);
+  const size_t offset = response.expiration.find(kDatePrefix);
+  if (offset == std::string::npos) return std::nullopt;
+  const auto expiry_time = parse_http_date(response.expiration.substr(offset + kDatePrefix.size()));
+  const auto upload_time = parse_http_date(response.last_modified);
+  if (!expiry_time || !upload_time || *expiry_time <= *upload_time) return std::nullopt;
+  return std::min(std::chrono::seconds(*expiry_time - *upload_time), kMaxLifetime);
+}
+
 class S3Store final : public ObjectStore {
  public:
   S3Store(FileSystem& file_system, ArchiveOptions options, S3Address address,
@@ -119,7 +138,7 @@ class S3Store final : public ObjectStore {
                        : fmt::format("bytes=-{}", range.size);
     }
     CIDREL_ASSIGN_OR_RETURN(HttpResponse response, send_request(request, runner));
-    ObjectPart part{.content = std::move(response.body)};
+    ObjectPart part{.content = std::move(response.body), .lifetime = parse_lifetime(response)};
     if (response.status == 200) {
       // A server may ignore the range.
       part.object_bytes = part.content.size();
