@@ -19,6 +19,17 @@ from kill_injection import run_replica_until_call
 from test_backup import MEMO, copy_key, credit_account, restore_replicas
 from test_known_deployment_issues import KnownIssue
 
+FREQUENT_CHECKPOINTS = "--set=storage.checkpoint_interval_bytes=65536"
+
+
+def write_checkpoint(cluster):
+    """Needs FREQUENT_CHECKPOINTS. Returns True."""
+    index = cluster.get_node_status("replica-0")["applied_index"]
+    client = cluster.connect_client()
+    for _ in range(10):
+        client.execute_command("LOG.APPEND", os.urandom(8).hex(), "x" * 8000)
+    return wait_until(lambda: cluster.get_node_status("replica-0")["checkpoint_index"] > index)
+
 
 def create_empty_cluster(start_cluster, release_directory, *options):
     cluster = start_cluster("--replicas", 1, "--proxies", 1, *options)
@@ -215,6 +226,65 @@ def test_segments_that_were_mixed_before_the_upgrade_are_refused(start_cluster, 
     replace_segments(backup)
     cluster.start()
     assert cluster.connect_client().execute_command("LOG.READ", 164, 1)[0][0] == 164
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("first_position", [1, 11])
+def test_mixed_segments_that_were_listed_without_a_comparison_are_refused(start_cluster, tmp_path,
+                                                                          first_position):
+    """A directory without identity.compared is as release 0.3.0 has upgraded it."""
+    extract_release(tmp_path, "backups-0.1.0.tar.xz")
+    (tmp_path / f"own-{first_position}").rename(tmp_path / "backup")
+    cluster = create_empty_cluster(start_cluster, tmp_path, FREQUENT_CHECKPOINTS)
+    directory = cluster.get_data_directory("replica-0")
+    restore_replicas(cluster, "--from", tmp_path / f"other-{first_position}")
+    other_directory = directory.rename(tmp_path / "other-directory")
+    restore_replicas(cluster, "--from", tmp_path / "backup")
+
+    # The hash of a later segment stands for the checkpoint's.
+    cluster.start()
+    for _ in range(2):
+        write_checkpoint(cluster)
+    cluster.stop()
+    (directory / "identity.compared").unlink(missing_ok=True)
+    cluster.start()
+    assert cluster.connect_client().execute_command("LOG.READ", 164, 1)[0][0] == 164
+    cluster.stop()
+
+    (directory / "identity.compared").unlink(missing_ok=True)
+    shutil.copy(other_directory / "identity.segments", directory)
+    for path in other_directory.glob("history/*.segment"):
+        assert (directory / "history" / path.name).exists()
+        shutil.copy(path, directory / "history")
+    result = run_cidrel("replica", "--config", cluster.config_path, "--name", "replica-0",
+                        check=False, timeout=60)
+    assert result.returncode == 1 and "history belongs to another log" in result.stderr
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="no hash covers the entries")
+def test_mixed_segments_of_a_trimmed_log_with_expired_ids_are_not_served(start_cluster, tmp_path):
+    extract_release(tmp_path, "backups-0.1.0.tar.xz")
+    (tmp_path / "own-11").rename(tmp_path / "backup")
+    cluster = create_empty_cluster(start_cluster, tmp_path, FREQUENT_CHECKPOINTS,
+                                   "--set=dedup.retention_commands=1",
+                                   "--set=dedup.max_batch_age_commands=250")
+    directory = cluster.get_data_directory("replica-0")
+    restore_replicas(cluster, "--from", tmp_path / "backup")
+    old_runs = list(directory.glob("checkpoint/dedup-*"))
+    cluster.start()
+    client = cluster.connect_client()
+    expected_entries = client.execute_command("LOG.READ", 164, 1)
+    for number in range(250):
+        client.execute_command("LOG.APPEND", f"later-{number}", "x")
+    wait_until(lambda: write_checkpoint(cluster) and not any(path.exists() for path in old_runs))
+    cluster.stop()
+    (directory / "identity.segments").unlink()
+    for path in tmp_path.glob("other-11/history/*.segment"):
+        shutil.copy(path, directory / "history")
+    cluster.start()
+    if cluster.connect_client().execute_command("LOG.READ", 164, 1) != expected_entries:
+        raise KnownIssue("the replica serves the entry of another log")
 
 
 @pytest.mark.release_only

@@ -15,6 +15,9 @@ namespace {
 constexpr BlockFormat kOriginFormat{"logid", 1};
 constexpr BlockFormat kUntaggedFormat{"segments", 1};
 constexpr std::string_view kUntaggedFileName = "identity.segments";
+// Release 0.3.0 wrote that list without a comparison, and 0.4.0 did not record one.
+constexpr BlockFormat kComparedFormat{"compared", 1};
+constexpr std::string_view kComparedFileName = "identity.compared";
 
 std::string get_origin_path(const std::string& directory) {
   return join_path(join_path(directory, kHistoryDirectoryName), "log-id");
@@ -36,6 +39,20 @@ Result<bool> is_origin_recorded(FileSystem& file_system, const std::string& dire
   const Result<Bytes> origin = read_origin(file_system, directory);
   if (!origin && !indicates_damage(origin.get_error())) return origin.get_error();
   return origin && *origin == format_origin(manifest);
+}
+
+Result<std::vector<uint64_t>> list_segment_checksums(FileSystem& file_system,
+                                                     const std::string& history_directory) {
+  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(history_directory));
+  std::vector<uint64_t> checksums;
+  for (const std::string& name : names) {
+    if (!SegmentInfo::parse_name(name)) continue;
+    const auto reader = BlockFileReader::open(file_system, join_path(history_directory, name), {});
+    if (!reader && !indicates_damage(reader.get_error())) return reader.get_error();
+    if (reader) checksums.push_back(reader->get_digest().checksum);
+  }
+  std::ranges::sort(checksums);
+  return checksums;
 }
 
 }  // namespace
@@ -93,25 +110,24 @@ Result<SegmentChecksums> record_untagged_segments(const StorageEnvironment& envi
                                                   const Manifest& manifest) {
   FileSystem& file_system = environment.file_system;
   const std::string& directory = environment.directory;
-  CIDREL_ASSIGN_OR_RETURN(SegmentChecksums checksums,
+  CIDREL_ASSIGN_OR_RETURN(const SegmentChecksums listed,
                           read_untagged_segments(file_system, directory));
-  if (checksums || manifest.summary.position == Position() ||
-      manifest.branches.find_branch({1}).log_tag != 0)
-    return checksums;
+  const std::string compared_path = join_path(directory, kComparedFileName);
+  if (manifest.summary.position == Position() || manifest.branches.find_branch({1}).log_tag != 0 ||
+      (listed && read_metadata_file(file_system, compared_path, kComparedFormat))) {
+    return listed;
+  }
   const std::string history_directory = join_path(directory, kHistoryDirectoryName);
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(history_directory));
-  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(history_directory));
-  checksums.emplace();
-  for (const std::string& name : names) {
-    if (!SegmentInfo::parse_name(name)) continue;
-    const auto reader = BlockFileReader::open(file_system, join_path(history_directory, name), {});
-    if (!reader && !indicates_damage(reader.get_error())) return reader.get_error();
-    if (reader) checksums->push_back(reader->get_digest().checksum);
+  SegmentChecksums checksums = listed;
+  if (!listed) {
+    CIDREL_ASSIGN_OR_RETURN(checksums, list_segment_checksums(file_system, history_directory));
   }
-  std::ranges::sort(*checksums);
-  CIDREL_ASSIGN_OR_RETURN(const bool is_compared, compare_untagged_segments(environment, manifest));
+  CIDREL_ASSIGN_OR_RETURN(const bool is_compared,
+                          compare_untagged_segments(environment, manifest, listed));
   if (!is_compared) return checksums;  // The next start tries again.
-  const Status written = write_untagged_segments(file_system, directory, *checksums);
+  Status written = listed ? Status() : write_untagged_segments(file_system, directory, *checksums);
+  if (written) written = write_metadata_file(file_system, compared_path, kComparedFormat, {});
   if (!written && !is_resource_exhaustion(written.get_error())) return written.get_error();
   return checksums;
 }

@@ -31,7 +31,8 @@ Status record_history_origin(FileSystem& file_system, const std::string& directo
 Result<SegmentChecksums> read_untagged_segments(FileSystem& file_system,
                                                 const std::string& directory);
 // The same, but it first writes such a file if `manifest` covers entries of those releases. Before
-// that it compares the readable entries with the checkpoint, and fails if they differ.
+// that, or once for the file of an earlier release, it compares the readable entries with the
+// checkpoint, and fails if they differ.
 Result<SegmentChecksums> record_untagged_segments(const StorageEnvironment& environment,
                                                   const Manifest& manifest);
 Status write_untagged_segments(FileSystem& file_system, const std::string& directory,

@@ -12,13 +12,14 @@
 namespace cidrel {
 namespace {
 
+constexpr int kForeignHistoryError = EXDEV;
+
 Status check_untagged_range(FileSystem& file_system, const std::string& checkpoint_directory,
                             const Manifest& manifest, const HistorySource& history,
-                            PositionRange range, const StateMachine& state_machine,
-                            const KeyHasher& hasher) {
+                            PositionRange range, const HashPoint& anchor,
+                            const StateMachine& state_machine, const KeyHasher& hasher) {
   if (manifest.branches.find_branch(range.first).log_tag != 0) return {};
-  WriteDigest expected{.range = {{1}, manifest.summary.position},
-                       .hash = manifest.summary.request_hash};
+  WriteDigest expected{.range = {{1}, anchor.position}, .hash = anchor.hash};
   if (range != expected.range) {
     CIDREL_ASSIGN_OR_RETURN(expected,
                             hash_dedup_records(file_system, checkpoint_directory, manifest, range));
@@ -37,17 +38,18 @@ Status check_untagged_range(FileSystem& file_system, const std::string& checkpoi
   };
   CIDREL_RETURN_IF_ERROR(visit_history(history, expected.range, add_entry));
   if (actual_hash == expected.hash) return {};
-  return make_error(
-      "the history belongs to another log than {}: their writes differ within positions {} to {}",
-      checkpoint_directory, expected.range.first, expected.range.last);
+  return Error{fmt::format("the history belongs to another log than {}: their writes differ within "
+                           "positions {} to {}",
+                           checkpoint_directory, expected.range.first, expected.range.last),
+               kForeignHistoryError};
 }
 
-// Returns the maximal ranges of intact segments through `last_position`.
-Result<std::vector<PositionRange>> list_intact_ranges(SegmentCatalog& catalog,
-                                                      Position last_position) {
+// Returns the maximal ranges of intact segments through `anchor`. It lowers that to the end of the
+// first segment that has a branch and a hash, since later ones need no comparison.
+Result<std::vector<PositionRange>> list_intact_ranges(SegmentCatalog& catalog, HashPoint& anchor) {
   std::vector<PositionRange> ranges;
   for (auto segment = catalog.find_at_or_after(Position{1});
-       segment && segment->range.first <= last_position;
+       segment && segment->range.first <= anchor.position;
        segment = catalog.find_at_or_after(segment->range.last + 1)) {
     if (const Status status = catalog.verify_segment(segment->range); !status) {
       const auto failed = catalog.find_at_or_after(segment->range.last);
@@ -56,7 +58,12 @@ Result<std::vector<PositionRange>> list_intact_ranges(SegmentCatalog& catalog,
     }
     if (ranges.empty() || ranges.back().last + 1 != segment->range.first)
       ranges.push_back(segment->range);
-    ranges.back().last = std::min(segment->range.last, last_position);
+    const Position last = ranges.back().last = std::min(segment->range.last, anchor.position);
+    const std::optional<Hash128> hash = catalog.find_at_or_after(last)->last_hash;
+    if (hash && last < anchor.position &&
+        catalog.get_branches({last, last}).find_branch(last).log_tag != 0) {
+      anchor = {last, *hash};
+    }
   }
   return ranges;
 }
@@ -67,29 +74,35 @@ Status check_untagged_history(FileSystem& file_system, const std::string& checkp
                               const Manifest& manifest, const HistorySource& history,
                               Position first_position, const StateMachine& state_machine,
                               const KeyHasher& hasher) {
-  return check_untagged_range(file_system, checkpoint_directory, manifest, history,
-                              {first_position, manifest.summary.position}, state_machine, hasher);
+  const HashPoint anchor{manifest.summary.position, manifest.summary.request_hash};
+  const Status status =
+      check_untagged_range(file_system, checkpoint_directory, manifest, history,
+                           {first_position, anchor.position}, anchor, state_machine, hasher);
+  if (status || status.get_error().error_number != kForeignHistoryError) return status;
+  return Error{status.get_error().message};
 }
 
 Result<bool> compare_untagged_segments(const StorageEnvironment& environment,
-                                       const Manifest& manifest) {
+                                       const Manifest& manifest, const SegmentChecksums& listed) {
   SegmentCatalog catalog(environment.file_system,
                          join_path(environment.directory, kHistoryDirectoryName),
-                         environment.cluster_id, environment.stored_log);
+                         environment.cluster_id, environment.stored_log, listed);
   catalog.set_log_prefix({manifest.branches, manifest.summary.position});
   CIDREL_RETURN_IF_ERROR(catalog.load(/*is_strict=*/false));
   if (manifest.branches.find_branch(catalog.get_first_position()).log_tag != 0) return true;
-  CIDREL_ASSIGN_OR_RETURN(const auto ranges,
-                          list_intact_ranges(catalog, manifest.summary.position));
+  HashPoint anchor{manifest.summary.position, manifest.summary.request_hash};
+  CIDREL_ASSIGN_OR_RETURN(const auto ranges, list_intact_ranges(catalog, anchor));
   bool is_compared = true;
   for (const PositionRange& range : ranges) {
     const Status status = check_untagged_range(
         environment.file_system, join_path(environment.directory, kCheckpointDirectoryName),
-        manifest, std::bind_front(&SegmentCatalog::read, &catalog), range,
+        manifest, std::bind_front(&SegmentCatalog::read, &catalog), range, anchor,
         environment.state_machine, KeyHasher(environment.request_id_key));
     if (status) continue;
     const Error& error = status.get_error();
-    if (error.error_number == 0) {
+    // A later program may no longer parse a command, which must not prevent its start.
+    if (error.error_number == 0 && listed) continue;
+    if (error.error_number == 0 || error.error_number == kForeignHistoryError) {
       return make_error(
           "{}; if secrets.request_id_key_file is the original one, put this log's segments back "
           "into {}, or move those positions' segments away so that the replica fetches them from "

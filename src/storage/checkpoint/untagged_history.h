@@ -19,9 +19,9 @@ Status check_untagged_history(FileSystem& file_system, const std::string& checkp
                               Position first_position, const StateMachine& state_machine,
                               const KeyHasher& hasher);
 
-// Applies that comparison to each readable range of a data directory's history. Returns false if a
-// damaged run prevents it. Blocks.
+// Applies that comparison to each readable range of a data directory's history, without the
+// segments that `listed` excludes. Returns false if a damaged run prevents it. Blocks.
 Result<bool> compare_untagged_segments(const StorageEnvironment& environment,
-                                       const Manifest& manifest);
+                                       const Manifest& manifest, const SegmentChecksums& listed);
 
 }  // namespace cidrel
