@@ -48,6 +48,14 @@ void TableReader::visit_string(const OptionName& name, std::string& value) {
     value = node->value_exact<std::string>().value_or(value);
     if (value.find('\0') != std::string::npos) reject_key(name.key, "contains a NUL character");
   }
+  // As a relative path, it would be another directory on each host, and trims would lose entries.
+  if (name.key == "log.archive_dir" && (value.find("://") != std::string::npos ||
+                                        value.starts_with('~') || value.starts_with('$'))) {
+    reject_key(
+        name.key,
+        "must be the path of a directory that all replicas share, and neither a URL nor `~` nor "
+        "a variable is expanded; for S3, set log.archive_s3_url");
+  }
   if (is_path_key(name.key) && !value.empty()) {
     value = (std::filesystem::path(base_directory_) / value).string();
   }

@@ -51,6 +51,20 @@ TEST(ConfigTest, ReadsValuesAndResolvesPathsAgainstTheFile) {
               HasSubstr("no replica named 'proxy-0'; it has: replica-0"));
 }
 
+TEST(ConfigTest, ArchiveDirectoryIsNoUrlAndIsNotExpanded) {
+  const auto parse_directory = [](std::string_view value) {
+    return parse_config(
+        edit_sample("[protocol]", fmt::format("[log]\narchive_dir = \"{}\"\n[protocol]", value)),
+        kPath);
+  };
+  for (const char* value : {"s3://bucket/cidrel", "~/archive", "$HOME/archive"}) {
+    const Result<Config> config = parse_directory(value);
+    ASSERT_FALSE(config) << value;
+    EXPECT_THAT(config.get_error().message, HasSubstr("log.archive_dir: must be the path"));
+  }
+  EXPECT_TRUE(parse_directory("./~/archive"));
+}
+
 TEST(ConfigTest, DefaultsAreSafe) {
   const Config config = *parse_config(edit_sample("durability = \"memory\"", ""), kPath);
   EXPECT_EQ(config.durability, Durability::kDisk);

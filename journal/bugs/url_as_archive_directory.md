@@ -1,0 +1,9 @@
+# A URL in `log.archive_dir` archived to each host's own disk
+
+- **Found by:** An independent tester (a model), on real processes.
+- **Symptom:** `s3://bucket/x` and `~/archive` passed `config check`. The replicas trimmed, and replacing each machine lost 2,680 of 3,000 entries.
+- **Cause:** Both are relative paths, which each host created beside its configuration file.
+- **Fix:** The key refuses `://`, and a leading `~` or `$`.
+- **Limit:** Any other path that the hosts do not share does the same. A replacement cannot tell it from an outage of the store, which must
+  not keep it unready. It names the unchecked entries in its `reason`.
+- **Test:** `ArchiveDirectoryIsNoUrlAndIsNotExpanded`. The earlier binary accepts all three values.
