@@ -9,7 +9,7 @@
 - **Later finds** of an independent tester (a model): The first version was unready during the whole download, which blocked changes of
   members; now only damage is. It took every gap for an expiry, so deleting the damaged object ended the check. And a member on an empty
   directory saw no move; it now compares its location with a peer's, and verifies once its backfill has ended.
-- **Limit:** That member forgets the difference if it restarts before then.
+  That [missed two cases](empty_member_misses_archive_move.md).
 - **Cost:** Each replica downloads the archive once. Objects in cold storage cannot be read, and are skipped.
 - **Tests:** `test_replica_is_not_ready_while_a_moved_archive_has_a_damaged_object`, which fails with the earlier binary, and
   `DamagedCopyTest`. They replace an expected failure that demanded a refused start.

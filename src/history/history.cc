@@ -60,8 +60,6 @@ Result<std::optional<ArchiveCopy>> check_archive_change(const HistoryEnvironment
       location, copy.get_error().message, location);
 }
 
-constexpr std::string_view kArchiveLocationMethod = "history.archive_location";
-
 // A replaced disk has no record of the archive. Returns nothing if no peer answers, and otherwise
 // the archive of any peer that has one.
 std::optional<Bytes> find_peer_archive(PeerRpcClient& client, const PeerList& peers) {
@@ -116,9 +114,9 @@ class OpenHistory final : public History {
     if (!archive_) return;
     const LogIdentitySource& get_log_identity = environment.get_log_identity;
     if (environment.hasher) {
-      audit_ = std::make_unique<ForkAudit>(*archive_, catalog_,
-                                           std::bind_front(&OpenHistory::read_for_archive, this),
-                                           get_log_identity, environment.find_write_hash);
+      audit_ = std::make_unique<ForkAudit>(
+          *archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
+          get_log_identity, environment.find_write_hash, options_.segment_bytes);
     }
     archive_reader_.emplace(*archive_, get_log_identity, &environment.runner_factory, &catalog_,
                             audit_.get(),
@@ -143,15 +141,13 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(catalog_.load(/*is_strict=*/false));
     CIDREL_ASSIGN_OR_RETURN(const std::optional<ArchiveCopy> moved,
                             check_archive_change(environment, options_.archive, catalog_));
-    // An empty directory has no record of a move, but its peers may still use the old archive.
-    if (archive_ && catalog_.get_archive_location().empty() && !environment.peer_list.is_empty() &&
-        options_.archive.abandoned_location.empty()) {
-      create_peer_archive_job(environment);
-    }
     // truncate() records the new location, after which no start detects the move.
     if (archive_) {
-      CIDREL_ASSIGN_OR_RETURN(copy_verifier_, ArchiveCopyVerifier::open(*archive_, catalog_, moved,
-                                                                        options_, runner_factory_));
+      CIDREL_ASSIGN_OR_RETURN(
+          copy_verifier_,
+          ArchiveCopyVerifier::open({*archive_, catalog_, environment.peers, environment.peer_list,
+                                     options_, runner_factory_},
+                                    moved));
     }
     CIDREL_RETURN_IF_ERROR(staging_.load());
     const std::string& abandoned = options_.archive.abandoned_location;
@@ -266,6 +262,7 @@ class OpenHistory final : public History {
     preserved_position_.reset();
     pending_save_.reset();
     is_discard_prepared_ = false;
+    if (!is_discarding_) discarded_branches_ = get_branches({{1}, get_last_position()});
     is_discarding_ = true;
     cancel_staging();
     recent_.set_last_position({});
@@ -319,7 +316,9 @@ class OpenHistory final : public History {
           std::min(wake_time, archiver_->poll(now, get_durable_position(), get_last_position()));
       archive_reader_->expire_outcomes(now);
     }
-    if (copy_verifier_) wake_time = std::min(wake_time, copy_verifier_->poll(now));
+    if (copy_verifier_)
+      wake_time =
+          std::min(wake_time, copy_verifier_->poll(now, [this] { return is_backfilled(); }));
     if (audit_ && audit_->is_requested() && is_due(get_audit_job())) {
       get_audit_job().start_step([this](TaskRunner& runner) -> Result<bool> {
         CIDREL_RETURN_IF_ERROR(audit_->run_audit(runner));
@@ -335,7 +334,6 @@ class OpenHistory final : public History {
       conversion_job_.start_step(
           [this](TaskRunner& /*runner*/) { return retention_.convert_segment(); });
     if (find_peer_archive_ && is_due(*peer_archive_job_)) start_peer_archive_check();
-    if (has_other_peer_archive_ && is_due(*peer_archive_job_)) start_copy_verification();
     if (is_due(scrub_job_)) {
       scrub_job_.start_step([this](TaskRunner& /*runner*/) { return scrub_next_segment(); });
     }
@@ -376,8 +374,9 @@ class OpenHistory final : public History {
   void register_methods(RpcRegistry& registry) override {
     if (archive_store_) archive_store_->register_methods(registry);
     receipts_.register_methods(registry);
-    registry.register_method(kArchiveLocationMethod, [this](ByteView) -> Result<Bytes> {
-      return archive_ ? archive_->get_location() : Bytes();
+    registry.register_method(kArchiveLocationMethod, [this](ByteView request) -> Result<Bytes> {
+      if (!archive_) return Bytes();
+      return ArchiveCopyVerifier::encode_location(*archive_, copy_verifier_.get(), request);
     });
     registry.register_method(kHistoryReadMethod, create_history_read_handler(get_source()));
     registry.register_method(kHistoryBlocksMethod, [this](ByteView request) -> Result<Bytes> {
@@ -421,8 +420,6 @@ class OpenHistory final : public History {
     return repair_.list_possible_holders();
   }
   std::string describe_unverified_archive() const override {
-    if (has_other_peer_archive_)
-      return "keep the peers' archive: the replica has yet to verify its copy";
     return copy_verifier_ ? copy_verifier_->describe_progress() : "";
   }
   bool has_damaged_archive_copy() const override {
@@ -543,27 +540,9 @@ class OpenHistory final : public History {
                               TaskPriority::kBackground);
   }
 
-  // Once the backfill has ended, the catalog shows which entries only the archive has.
-  void start_copy_verification() {
-    const CatalogSummary summary = catalog_.get_summary();
-    if (get_last_position() == Position() || get_missing_count() > get_lost_count() ||
-        summary.archived_log_id.value_or(0) == 0) {
-      return;
-    }
-    const ArchiveCopy copy{archive_->get_location(),
-                           *summary.archived_log_id,
-                           {summary.dropped_position + 1, summary.first_position - 1}};
-    peer_archive_job_->start_step(
-        [this, copy](TaskRunner& /*runner*/) -> Result<bool> {
-          CIDREL_RETURN_IF_ERROR(ArchiveCopyVerifier::store_copy(catalog_, copy));
-          return false;
-        },
-        [this, copy](const Result<bool>& result) {
-          if (!result) return;
-          has_other_peer_archive_ = false;
-          copy_verifier_ = std::make_unique<ArchiveCopyVerifier>(*archive_, catalog_, copy,
-                                                                 options_, runner_factory_);
-        });
+  bool is_backfilled() const {
+    return get_last_position() != Position() && get_missing_count() <= get_lost_count() &&
+           catalog_.get_summary().archived_log_id.value_or(0) != 0;
   }
 
   void start_peer_archive_check() {
@@ -576,10 +555,6 @@ class OpenHistory final : public History {
         [this, location](const Result<bool>& /*result*/) {
           if (*location) find_peer_archive_ = nullptr;
           if (location->value_or("").empty()) return;
-          if (archive_) {
-            has_other_peer_archive_ = !copy_verifier_ && **location != archive_->get_location();
-            return;
-          }
           status_ = make_error(
               "another replica archives to {}, but this one would trim without an archive; correct "
               "the configuration, or set log.abandoned_archive = {:?}",
@@ -671,8 +646,14 @@ class OpenHistory final : public History {
     }
     // With the peers' limit in the page, its readers wait for the other members too. A proxy, which
     // cannot wait, must not tell its client that the entry is trimmed.
-    if (const auto [end, retention_bytes] = catalog_.get_deferred_trim();
-        request.can_wait && request.from < end) {
+    auto [end, retention_bytes] = catalog_.get_deferred_trim();
+    // They must also wait for the entries that this replica may adopt.
+    if (const Position first_orphaned = orphans_.find_first_position(); first_orphaned < end) {
+      CIDREL_ASSIGN_OR_RETURN(const Bytes absence_end,
+                              repair_.handle_absence_request(encode_values(request.from)));
+      end = std::min(end, std::max(first_orphaned, *decode_value<Position>(absence_end)));
+    }
+    if (request.can_wait && request.from < end) {
       return HistoryPage{.is_trimmed = true,
                          .oldest_position = end,
                          .dropped_position = end - 1,
@@ -748,9 +729,9 @@ class OpenHistory final : public History {
       return;
     }
     writer_.finish_discard(
-        [this](TaskRunner& /*runner*/) -> Result<bool> {
+        [this, branches = discarded_branches_](TaskRunner& /*runner*/) -> Result<bool> {
           // The next log usually keeps most of these entries, and its copies may be damaged.
-          CIDREL_RETURN_IF_ERROR(orphans_.orphan_full_segments());
+          CIDREL_RETURN_IF_ERROR(orphans_.orphan_full_segments(branches));
           CIDREL_RETURN_IF_ERROR(catalog_.clear());
           CIDREL_RETURN_IF_ERROR(orphans_.load());
           repair_.clear_gaps();
@@ -787,8 +768,8 @@ class OpenHistory final : public History {
 
   // Used by the owner and the completions only.
   std::optional<Position> preserved_position_;  // The last one when prepare_discard() began.
+  LogBranches discarded_branches_;
   bool was_backfilling_ = false;
-  bool has_other_peer_archive_ = false;  // Until `copy_verifier_` exists.
   bool is_discard_prepared_ = false;
   std::vector<std::function<void()>> discard_callbacks_;
   std::shared_ptr<PendingSave> pending_save_;

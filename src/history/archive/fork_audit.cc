@@ -10,6 +10,15 @@
 namespace cidrel {
 namespace {
 
+constexpr BlockFormat kProgressFormat{"archsum", 1};
+constexpr std::string_view kProgressName = "archive-audit";
+
+struct SumProgress {
+  uint64_t listing_id = 0;
+  HashPoint sum;
+  CIDREL_FIELDS(listing_id, sum)
+};
+
 template <typename Value>
 bool is_unavailable(const Result<Value>& result) {
   return !result && (result.get_error().error_number == kUnavailableObjectError ||
@@ -194,19 +203,11 @@ Result<ForkAudit::Comparison> ForkAudit::compare_entries(const Subject& subject,
   ObjectCursor cursor(archive_, forks, runner);
   const HistorySource source = std::bind_front(&ObjectCursor::read_page, &cursor);
   if (subject.request_hash && entry_count == subject.last_position.value) {
-    Hash128 sum;
-    PositionRange range{{1}, subject.last_position};
-    while (range.get_count() > 0) {
-      CIDREL_RETURN_IF_ERROR(check_cancellation(subject, runner));
-      const Result<HistoryPage> page = read_next_entries(source, range);
-      if (is_unavailable(page)) break;
-      CIDREL_RETURN_IF_ERROR(page);
-      CIDREL_ASSIGN_OR_RETURN(const Hash128 page_sum, sum_page(range.first, *page));
-      sum = sum + page_sum;
-      range.first = range.first + page->entry_count;
-    }
-    if (range.get_count() == 0)
-      return sum == *subject.request_hash ? Comparison::kEqual : Comparison::kDifferent;
+    uint64_t listing_id = compute_checksum(archive_.get_location(), subject.log_id);
+    for (const DirectoryRange& listed : ranges)
+      listing_id = compute_checksum(encode_values(listed.log_id, listed.range), listing_id);
+    Result<Comparison> comparison = compare_sum(subject, source, listing_id, runner);
+    if (!comparison || *comparison != Comparison::kUnavailable) return comparison;
   }
   if (needs_all_entries || !find_write_hash_) return Comparison::kUnavailable;
   // An equal entry proves only its own range, since another may come from another log.
@@ -230,6 +231,40 @@ Result<ForkAudit::Comparison> ForkAudit::compare_entries(const Subject& subject,
     if (last == subject.last_position && unproven_count == 0) comparison = Comparison::kEqual;
   }
   return comparison;
+}
+
+Result<ForkAudit::Comparison> ForkAudit::compare_sum(const Subject& subject,
+                                                     const HistorySource& source,
+                                                     uint64_t listing_id,
+                                                     TaskRunner& runner) const {
+  FileSystem& file_system = catalog_.get_file_system();
+  const std::string path = join_path(catalog_.get_directory(), kProgressName);
+  const Result<Bytes> content = read_metadata_file(file_system, path, kProgressFormat);
+  const auto stored = content ? decode_value<SumProgress>(*content) : std::nullopt;
+  const bool is_resumed = stored && stored->listing_id == listing_id;
+  HashPoint sum = is_resumed ? stored->sum : HashPoint();
+  for (uint64_t unstored_bytes = 0; sum.position < subject.last_position;) {
+    CIDREL_RETURN_IF_ERROR(check_cancellation(subject, runner));
+    const Result<HistoryPage> page =
+        read_next_entries(source, {sum.position + 1, subject.last_position});
+    if (is_unavailable(page)) break;
+    CIDREL_RETURN_IF_ERROR(page);
+    CIDREL_ASSIGN_OR_RETURN(const Hash128 page_sum, sum_page(sum.position + 1, *page));
+    sum = {sum.position + page->entry_count, sum.hash + page_sum};
+    unstored_bytes += page->entries.size();
+    if (unstored_bytes < progress_bytes_) continue;
+    unstored_bytes = 0;
+    // After a failure, the next call only sums more entries again.
+    std::ignore = write_metadata_file(file_system, path, kProgressFormat,
+                                      encode_values(SumProgress{listing_id, sum}));
+  }
+  const Status removed = file_system.remove_file(path);
+  if (sum.position < subject.last_position) return Comparison::kUnavailable;
+  if (sum.hash == *subject.request_hash) return Comparison::kEqual;
+  if (!is_resumed) return Comparison::kDifferent;
+  // The operator may have put the right objects back since the interruption.
+  CIDREL_RETURN_IF_ERROR(removed);
+  return compare_sum(subject, source, listing_id, runner);
 }
 
 Result<Hash128> ForkAudit::compute_request_hash(const Subject& subject, const ArchiveForks& forks,

@@ -16,14 +16,16 @@ namespace cidrel {
 class ForkAudit {
  public:
   // `local_source` is thread-safe, supplies request hashes, and never reads the archive.
-  // `find_write_hash` may be empty.
+  // `find_write_hash` may be empty. A sum's progress is stored after each `progress_bytes`.
   ForkAudit(HistoryArchive& archive, const SegmentCatalog& catalog, HistorySource local_source,
-            LogIdentitySource get_log_identity, WriteHashSource find_write_hash)
+            LogIdentitySource get_log_identity, WriteHashSource find_write_hash,
+            uint64_t progress_bytes)
       : archive_(archive),
         catalog_(catalog),
         local_source_(std::move(local_source)),
         get_log_identity_(std::move(get_log_identity)),
-        find_write_hash_(std::move(find_write_hash)) {}
+        find_write_hash_(std::move(find_write_hash)),
+        progress_bytes_(progress_bytes) {}
 
   // These three are thread-safe.
   void request_audit() { is_requested_ = true; }
@@ -48,6 +50,10 @@ class ForkAudit {
                                               bool needs_all_entries, TaskRunner& runner) const;
   Result<Comparison> compare_entries(const Subject& subject, const ArchiveForks& forks,
                                      bool needs_all_entries, TaskRunner& runner) const;
+  // Compares the sum of the entries through `subject.last_position` with its request hash. It
+  // resumes an interrupted call with the same `listing_id`.
+  Result<Comparison> compare_sum(const Subject& subject, const HistorySource& source,
+                                 uint64_t listing_id, TaskRunner& runner) const;
   // Subtracts the entries after `subject.last_position` from the next stored request hash.
   Result<Hash128> compute_request_hash(const Subject& subject, const ArchiveForks& forks,
                                        TaskRunner& runner) const;
@@ -62,6 +68,7 @@ class ForkAudit {
   const HistorySource local_source_;
   const LogIdentitySource get_log_identity_;
   const WriteHashSource find_write_hash_;
+  const uint64_t progress_bytes_;
   std::atomic<bool> is_requested_ = false;
   mutable std::mutex mutex_;
   Subject inconclusive_;  // The last audit that had nothing to compare.

@@ -8,6 +8,11 @@
 #include "protocol/log/stored_log.h"
 
 namespace cidrel {
+namespace {
+
+constexpr BlockFormat kOriginsFormat{"origins", 1};
+
+}  // namespace
 
 Status OrphanStore::load() {
   const std::string& directory = catalog_.get_directory();
@@ -15,6 +20,7 @@ Status OrphanStore::load() {
   orphans_.clear();
   failed_comparisons_.clear();
   Position orphaned_position;
+  Position first_position = kMaxPosition;
   ReferencedLog referenced{.first_index = StoredLog::kRetainNothing};
   for (const std::string_view name : names) {
     if (!name.ends_with(kOrphanSuffix)) continue;
@@ -23,6 +29,7 @@ Status OrphanStore::load() {
     const auto segment = SegmentInfo::parse_name(name.substr(0, name.size() - suffix_size));
     if (!segment) continue;
     orphans_.push_back({*segment, join_path(directory, name), is_uncommitted});
+    first_position = std::min(first_position, segment->range.first);
     if (!is_uncommitted) orphaned_position = std::max(orphaned_position, segment->range.last);
     if (!segment->referenced_log) continue;
     referenced.first_index = std::min(referenced.first_index, segment->referenced_log->first_index);
@@ -32,14 +39,9 @@ Status OrphanStore::load() {
   std::ranges::stable_sort(orphans_, std::greater(),
                            [](const Orphan& orphan) { return orphan.range.last; });
   orphaned_position_ = orphaned_position;
+  first_position_ = first_position;
   catalog_.retain_log_for_orphans(referenced);
   return {};
-}
-
-Position OrphanStore::find_first_position() const {
-  Position first = kMaxPosition;
-  for (const Orphan& orphan : orphans_) first = std::min(first, orphan.range.first);
-  return first;
 }
 
 Status OrphanStore::save_uncommitted_entries(const UncommittedEntries& entries) {
@@ -58,7 +60,46 @@ Status OrphanStore::save_uncommitted_entries(const UncommittedEntries& entries) 
   return load();
 }
 
-Status OrphanStore::orphan_full_segments() {
+std::string OrphanStore::get_origins_path() const {
+  return join_path(catalog_.get_directory(), kOrphanOriginsName);
+}
+
+std::vector<OrphanStore::Origin> OrphanStore::read_origins() const {
+  const Result<Bytes> content =
+      read_metadata_file(catalog_.get_file_system(), get_origins_path(), kOriginsFormat);
+  const auto origins = content ? decode_value<std::vector<Origin>>(*content) : std::nullopt;
+  return origins.value_or(std::vector<Origin>());
+}
+
+// A failure only leaves the orphans to the other proofs, and must not block the discard.
+void OrphanStore::record_origins(const LogBranch& first_branch) {
+  std::vector<Origin> origins;
+  for (auto segment = catalog_.find_at_or_after(Position{1});
+       segment && segment->range.last < first_branch.first_position;
+       segment = catalog_.find_at_or_after(segment->range.last + 1)) {
+    if (segment->count_intact_entries() == 0 || segment->is_unlinked) continue;
+    if (const auto reader = open_segment(*segment, catalog_.get_path(*segment)))
+      origins.push_back(
+          {reader->get_checksum(), first_branch.first_position, first_branch.log_tag});
+  }
+  if (origins.empty()) return;
+  std::ranges::copy(read_origins(), std::back_inserter(origins));
+  std::ignore = write_metadata_file(catalog_.get_file_system(), get_origins_path(), kOriginsFormat,
+                                    encode_values(origins));
+}
+
+bool OrphanStore::has_common_origin(const SegmentReader& reader) const {
+  const LogBranches branches = catalog_.get_branches({{1}, kMaxPosition});
+  if (branches.elements.empty()) return false;
+  const LogBranch& first = branches.elements.front();
+  return std::ranges::any_of(read_origins(), [&](const Origin& origin) {
+    return origin.checksum == reader.get_checksum() &&
+           origin.branch_position == first.first_position && origin.log_tag == first.log_tag;
+  });
+}
+
+Status OrphanStore::orphan_full_segments(const LogBranches& branches) {
+  if (!branches.elements.empty()) record_origins(branches.elements.front());
   summed_ranges_.clear();
   summed_position_ = {};
   FileSystem& file_system = catalog_.get_file_system();
@@ -158,7 +199,10 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
   if (range.get_count() == 0) return unproven_error;
   std::optional<HashPoint> match;
   if (const auto entry = source({range.last, 1}); entry && !entry->hash_point) {
-    CIDREL_ASSIGN_OR_RETURN(const bool is_proven, prove_unhashed_entries(orphan, source, range));
+    CIDREL_ASSIGN_OR_RETURN(const bool is_proven,
+                            has_common_origin(reader)
+                                ? Result<bool>(true)
+                                : prove_unhashed_entries(orphan, source, range));
     if (!is_proven) return unproven_error;
   } else {
     CIDREL_ASSIGN_OR_RETURN(match, find_last_match(orphan, source, range));
@@ -394,7 +438,9 @@ Status OrphanStore::remove_orphans_if(const std::function<bool(const Orphan&)>& 
     has_changed = true;
     status = remove_file_gradually(catalog_.get_file_system(), orphan.path);
   }
-  if (has_changed) CIDREL_RETURN_IF_ERROR(load());
+  if (!has_changed) return status;
+  CIDREL_RETURN_IF_ERROR(load());
+  if (orphans_.empty()) std::ignore = catalog_.get_file_system().remove_file(get_origins_path());
   return status;
 }
 

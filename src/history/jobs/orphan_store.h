@@ -16,7 +16,7 @@ namespace cidrel {
 // orphan's request hash at or after its position is known to be this log's. Where no hash is known,
 // the branch of a committed entry suffices, as it does for a segment before a gap.
 //
-// Only get_orphaned_position() is thread-safe. The other calls block.
+// Only get_orphaned_position() and find_first_position() are thread-safe. The other calls block.
 class OrphanStore {
  public:
   // `derive_hashes` and `archive_source` may be empty.
@@ -33,12 +33,13 @@ class OrphanStore {
   Position get_orphaned_position() const { return orphaned_position_; }
 
   // The first position of any orphan, or kMaxPosition.
-  Position find_first_position() const;
+  Position find_first_position() const { return first_position_; }
 
   // Durably stores `entries`, which are not empty.
   Status save_uncommitted_entries(const UncommittedEntries& entries);
   // Precedes SegmentCatalog::clear(). A reference segment is of no use without its log.
-  Status orphan_full_segments();
+  // `branches` are those of the discarded log.
+  Status orphan_full_segments(const LogBranches& branches);
   // Copies the readable blocks of the reference segments, orphans included, into full orphans.
   Status orphan_referenced_entries();
 
@@ -57,6 +58,19 @@ class OrphanStore {
     bool is_uncommitted = false;
   };
 
+  // The tag of a log's first branch covers all earlier entries, which have neither tag nor hash.
+  struct Origin {
+    uint64_t checksum = 0;  // Of a segment that preceded that branch, and was served.
+    Position branch_position;
+    uint64_t log_tag = 0;
+    CIDREL_FIELDS(checksum, branch_position, log_tag)
+  };
+
+  std::string get_origins_path() const;
+  std::vector<Origin> read_origins() const;
+  void record_origins(const LogBranch& first_branch);
+  // Whether the orphan of `reader` precedes this log's first branch, as it did in its own log.
+  bool has_common_origin(const SegmentReader& reader) const;
   Status remove_orphans_if(const std::function<bool(const Orphan&)>& is_redundant);
   Result<SegmentReader> open_segment(const SegmentInfo& segment, const std::string& path) const;
   HistorySource create_source(const SegmentReader& reader) const;
@@ -97,6 +111,7 @@ class OrphanStore {
   const HistorySource archive_source_;
   std::vector<Orphan> orphans_;  // By descending last position.
   std::atomic<Position> orphaned_position_;
+  std::atomic<Position> first_position_ = kMaxPosition;
   // The path, the last compared position and the anchor's position of each comparison without a
   // match. A comparison may read every deduplication run, so it is not repeated.
   // The value tells whether any hash was known there.

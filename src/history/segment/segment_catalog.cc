@@ -402,7 +402,7 @@ Status SegmentCatalog::clear() {
         (name.ends_with(kOrphanSuffix) &&
          parse_segment_name(name.substr(0, name.size() - kOrphanSuffix.size())));
     if (name == kArchiveMarkerName || name == kArchiveCopyName || name == kOwnerFileName ||
-        is_full_orphan) {
+        name == kOrphanOriginsName || is_full_orphan) {
       continue;
     }
     CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, join_path(directory_, name)));

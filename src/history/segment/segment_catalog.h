@@ -16,6 +16,7 @@ namespace cidrel {
 inline constexpr std::string_view kArchiveMarkerName = "archive-directory";  // See GuardedStore.
 inline constexpr std::string_view kArchiveCopyName = "archive-copy";  // See ArchiveCopyVerifier.
 inline constexpr std::string_view kOrphanSuffix = ".orphan";          // See OrphanStore.
+inline constexpr std::string_view kOrphanOriginsName = "orphan-origins";
 inline constexpr std::string_view kUncommittedOrphanSuffix = ".uncommitted.orphan";
 
 // The durable part of a history directory besides its segments.

@@ -449,6 +449,39 @@ TEST_F(DamagedCopyTest, EmptyReplicaVerifiesItWhileAPeerUsesTheOldArchive) {
   EXPECT_TRUE(wait_until([&] { return replicas[1].history->has_damaged_archive_copy(); }));
 }
 
+TEST_F(DamagedCopyTest, EmptyReplicaVerifiesItWhileAPeerThatHasMovedStillDoes) {
+  ASSERT_TRUE(open_replica(1));
+  transfer_state(1, 4000);
+  EXPECT_TRUE(wait_until([&] { return replicas[1].history->has_damaged_archive_copy(); }));
+}
+
+TEST_F(DamagedCopyTest, EmptyReplicaRemembersTheMoveAcrossRestartsBeforeItsBackfill) {
+  const std::shared_ptr<ObjectStore> copy = archive_store;
+  stop_replica(0);
+  // The first start reaches no peer, and the second one ends before the state transfer.
+  ASSERT_TRUE(open_replica(1) && open_replica(1));
+  archive_store = create_directory_store(archive_disk, "/archive", "any");
+  ASSERT_TRUE(open_replica(0));
+  ASSERT_TRUE(
+      wait_until([&] { return !replicas[1].history->describe_unverified_archive().empty(); }));
+  archive_store = copy;
+  ASSERT_TRUE(open_replica(1));
+  EXPECT_NE(replicas[1].history->describe_unverified_archive(), "");
+  transfer_state(1, 4000);
+  EXPECT_TRUE(wait_until([&] { return replicas[1].history->has_damaged_archive_copy(); }));
+}
+
+TEST_F(DamagedCopyTest, EmptyReplicaDownloadsNothingOnceAPeerHasVerifiedIt) {
+  ASSERT_TRUE(archive_store->put_object(key_, content_, nullptr) &&
+              wait_until([&] { return get_report().empty(); }));
+  // A download would find this.
+  archive_disk.flip_bit("/new/" + key_, 999);
+  ASSERT_TRUE(open_replica(1));
+  transfer_state(1, 4000);
+  run_for(1s);
+  EXPECT_EQ(replicas[1].history->describe_unverified_archive(), "");
+}
+
 TEST_F(DamagedCopyTest, DeclarationEndsTheReport) {
   const PositionRange range = parse_object_range(key_);
   EXPECT_THAT(get_report(), HasSubstr(fmt::format("--absent {}-{}`", range.first, range.last)));

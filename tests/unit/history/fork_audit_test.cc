@@ -37,6 +37,35 @@ Hash128 hash_own_command(Position position) {
   return hash_command(position, make_command(position.value));
 }
 
+// Has an outage after `download_count` downloads of inherited objects.
+class LimitedStore final : public ObjectStore {
+ public:
+  explicit LimitedStore(std::shared_ptr<ObjectStore> store) : store_(std::move(store)) {}
+
+  std::string get_location() const override { return store_->get_location(); }
+  Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
+    return store_->put_object(key, content, runner);
+  }
+  Result<ObjectPart> get_object(const std::string& key, ByteRange range,
+                                TaskRunner* runner) override {
+    if (key.ends_with(".segment") && key.find("/log-") == std::string::npos &&
+        download_count-- <= 0) {
+      return Error{"the store has an outage", EAGAIN};
+    }
+    return store_->get_object(key, range, runner);
+  }
+  Result<std::vector<std::string>> list_keys(const std::string& prefix,
+                                             const std::string& start_after, size_t max_count,
+                                             TaskRunner* runner) override {
+    return store_->list_keys(prefix, start_after, max_count, runner);
+  }
+
+  int download_count = 0;
+
+ private:
+  const std::shared_ptr<ObjectStore> store_;
+};
+
 // The replica has trimmed to kLocalRange under release 0.2.0. Its log's objects begin at
 // kForkPosition. It has no deduplication records, unless a test calls keep_records().
 class ForkAuditTest : public testing::Test, protected HistoryHarness {
@@ -103,6 +132,16 @@ class ForkAuditTest : public testing::Test, protected HistoryHarness {
           HasSubstr("declare-archive --config FILE --log-id 0000000000000007 --own 1-1000"));
     }
   }
+  // The replica downloads only a part of the inherited objects before it stops.
+  void run_interrupted_audit() {
+    const auto store = std::make_shared<LimitedStore>(archive_store);
+    store->download_count = 6;
+    const std::shared_ptr<ObjectStore> original = std::exchange(archive_store, store);
+    EXPECT_TRUE(open_replica(0) &&
+                wait_until([&] { return store->download_count < 0 || count_audit_results() > 0; }));
+    stop_replica(0);
+    archive_store = original;
+  }
   size_t count_audit_results() const {
     return std::ranges::count_if(archive_disk.list_files(),
                                  [](const std::string& path) { return path.ends_with(".audit"); });
@@ -122,6 +161,29 @@ TEST_F(ForkAuditTest, CorrectForkIsConfirmedOnce) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, kLocalRange.last}));
   EXPECT_EQ(*verify_history(*open_history_archive(archive_disk, {"/archive"}, "cluster")),
             (PositionRange{{1}, kLocalRange.last}));
+}
+
+TEST_F(ForkAuditTest, RestartsDelayTheAuditButDoNotPreventIt) {
+  upload_log(0, kInheritedRange);
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  run_interrupted_audit();
+  ASSERT_EQ(count_audit_results(), 0);
+  for (int start_count = 0; start_count < 10 && count_audit_results() == 0; ++start_count)
+    run_interrupted_audit();
+  EXPECT_EQ(count_audit_results(), 1);
+}
+
+TEST_F(ForkAuditTest, ResumedAuditAcceptsObjectsThatWereCorrectedMeanwhile) {
+  upload_log(0, kInheritedRange, /*foreign_range=*/{{1}, {1}});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  run_interrupted_audit();
+  ASSERT_EQ(count_audit_results(), 0);
+  for (const std::string& path : list_segments(archive_disk)) {
+    ASSERT_TRUE(path.find("/log-") != std::string::npos || archive_disk.remove_file(path));
+  }
+  upload_log(0, kInheritedRange);
+  ASSERT_TRUE(open_replica(0));
+  expect_own_entry({1});
 }
 
 TEST_F(ForkAuditTest, WrongForkOfAnEarlierReleaseIsNotFollowed) {

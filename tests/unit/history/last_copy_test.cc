@@ -206,7 +206,7 @@ TEST_F(PartlyExpiredArchiveTest, RecentOldestObjectIsLostUntilItIsDeclaredAbsent
   EXPECT_TRUE(open_expiring_archive());
 }
 
-// The lifecycle rule keeps objects for 30 days, which no file or option records.
+// The lifecycle rule keeps objects for 30 days, which a directory does not tell.
 TEST_F(PartlyExpiredArchiveTest, KnownIssueLostObjectOlderThanADayCountsAsExpired) {
   remove_objects_through({1});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_source(0)({Position{1}, 1})), "Actual: true");
@@ -317,6 +317,46 @@ TEST_F(LastCopyTest, OrphansOutlastTheTrimOfPeersWithALowerLimit) {
   EXPECT_TRUE(check_entries(get_source(2), {{1}, {2100}}));
 }
 
+// Replica 2 has discarded a log, and begins a state transfer from a peer with a lower limit.
+class SourceTrimTest : public LastCopyTest {
+ protected:
+  void begin_transfer(uint64_t discarded_log_id) {
+    archive_store = nullptr;
+    ASSERT_TRUE(open_replica(2) && commit_through(2, 2000, discarded_log_id));
+    options.retention_bytes = kLimitBytes;
+    for (const ReplicaIndex index : {0U, 1U})
+      ASSERT_TRUE(open_replica(index) && commit_through(index, 2100) && wait_for_trim(index, 1000));
+    replace_state(2, 0);
+    ASSERT_TRUE(replicas[2].history->record_source_trim(0));
+  }
+  bool reports_trim() {
+    const Result<HistoryPage> page = get_source(2)({Position{1}, 1});
+    return page && page->is_trimmed;
+  }
+  void finish_transfer() {
+    replicas[2].history->skip_to({2100});
+    replicas[2].history->set_checkpoint_hash(compute_request_hash(2100));
+  }
+};
+
+TEST_F(SourceTrimTest, EntriesOfOrphansAreNotReportedAsTrimmed) {
+  begin_transfer(/*discarded_log_id=*/0);
+  finish_transfer();
+  bool has_reported_trim = false;
+  ASSERT_TRUE(wait_until([&] {
+    has_reported_trim |= reports_trim();
+    return replicas[2].history->get_missing_count() == 0;
+  }));
+  EXPECT_FALSE(has_reported_trim);
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {2100}}));
+}
+
+TEST_F(SourceTrimTest, OrphansOfAnotherLogOnlyDelayTheReport) {
+  begin_transfer(/*discarded_log_id=*/1);
+  finish_transfer();
+  EXPECT_TRUE(wait_until([&] { return reports_trim(); }));
+}
+
 class UnhashedOrphanTest : public SoleCopyTest {
  protected:
   UnhashedOrphanTest() { archive_store = nullptr; }
@@ -350,6 +390,49 @@ TEST_F(UnhashedOrphanTest, ThoseOfAnotherLogStayUnproven) {
   ASSERT_TRUE(commit_unhashed_through(0, 1000));
   replace_state(0, 1000, /*log_id=*/1);
   ASSERT_TRUE(wait_until([&] { return replicas[0].history->get_lost_count() == 1000; }));
+}
+
+// The oldest segment is lost, so no sum proves the orphans. The log's first branch follows them.
+class OrphanOriginTest : public UnhashedOrphanTest {
+ protected:
+  static constexpr LogBranch kFirstBranch{{1001}, /*log_tag=*/11, /*view_tag=*/11};
+
+  void SetUp() override {
+    ASSERT_TRUE(commit_unhashed_through(0, 1000));
+    replicas[0].branches = {{kFirstBranch}};
+    replicas[0].history->append_branches(replicas[0].branches);
+    ASSERT_TRUE(commit_through(0, 1010));
+    const std::string path = list_segments(replicas[0].disk).front();
+    kept_range_ = {parse_range(path).last + 1, {1000}};
+    ASSERT_TRUE(replicas[0].disk.remove_file(path) && open_replica(0));
+    run_for(50ms);
+  }
+
+  // The replica restarts between the discard and the new log's checkpoint.
+  void join_log(const LogBranch& first_branch) {
+    bool is_discarded = false;
+    replicas[0].history->discard([&] { is_discarded = true; });
+    ASSERT_TRUE(wait_until([&] { return is_discarded; }));
+    replicas[0].branches = {{first_branch}};
+    replicas[0].checkpoint_position = {1200};
+    replicas[0].request_hash = compute_request_hash(1200);
+    ASSERT_TRUE(open_replica(0));
+    const History& history = *replicas[0].history;
+    ASSERT_TRUE(
+        wait_until([&] { return history.get_lost_count() == history.get_missing_count(); }));
+  }
+
+  PositionRange kept_range_;
+};
+
+TEST_F(OrphanOriginTest, CommonFirstBranchProvesTheEntriesBeforeIt) {
+  join_log(kFirstBranch);
+  EXPECT_TRUE(check_entries(get_source(0), kept_range_));
+}
+
+TEST_F(OrphanOriginTest, FirstBranchOfAnotherLogProvesNothing) {
+  join_log({kFirstBranch.first_position, /*log_tag=*/13, /*view_tag=*/13});
+  EXPECT_EQ(replicas[0].history->get_lost_count(), 1200);
 }
 
 // The later writes' request IDs have expired, so nothing gives the request hash at position 1000.

@@ -34,8 +34,10 @@ class OrphanTimeTest : public testing::Test, protected HistoryHarness {
       commit_with_hashes(index, index == 2 ? kLastOwnPosition : kLastPosition);
     }
     for (const ReplicaIndex index : {0, 1}) {
-      ASSERT_TRUE(
-          wait_until([&] { return get_first_local_position(index) > 2 * kLastOwnPosition; }));
+      ASSERT_TRUE(wait_until([&] {
+        return get_first_local_position(index) > 2 * kLastOwnPosition &&
+               collect_metric_table(*replicas[index].history).at("history_unarchived_entries") == 0;
+      }));
     }
     save_orphan();
   }
