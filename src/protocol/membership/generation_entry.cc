@@ -146,6 +146,11 @@ void GenerationEntry::commit_held_seal() {
 }
 
 void GenerationEntry::leave_previous_generation(DiskState disk_state) {
+  // A learner with damage has nothing to drop, and an InstallRecord would hide the later records
+  // from its next start. They may be the last copies of abandoned writes.
+  const bool keeps_damaged_records = !metadata_.is_complete() &&
+                                     open_log().get_commit_point() == open_log().get_last_index() &&
+                                     replica_.held_index > open_log().get_last_index();
   // A replay takes the last normal view of a complete disk for one that knew its commit point.
   metadata_ = {
       .view = std::max(make_first_view(get_epoch(metadata_.view), membership_.get_generation()),
@@ -157,7 +162,7 @@ void GenerationEntry::leave_previous_generation(DiskState disk_state) {
   replica_.gap_suffix.is_abandoned = true;
   // Nothing can commit in the previous generation any more. An incomplete disk keeps its entries,
   // for an accepted loss.
-  if (metadata_.is_complete()) open_log().install_staged(metadata_);
+  if (metadata_.is_complete() && !keeps_damaged_records) open_log().install_staged(metadata_);
   write_metadata();
   // The other members fetch only indexed entries.
   open_log().index_committed_entries(replica_.commit_view);

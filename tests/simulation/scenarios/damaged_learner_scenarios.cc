@@ -16,9 +16,10 @@ class DamagedLearnerScenario : public MembershipScenario {
     options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
     start_with_learners(1);
     get_replica(2).stop_cleanly();
+    Position position = get_replica(kLearner).get_status().commit_position;
     for (const std::string request_id : {"before", "damaged", "after-1", "after-2"}) {
-      const Position position =
-          call_command(0, {"LOG.APPEND", request_id, generate_payload()}).position;
+      call_command(0, {"LOG.APPEND", request_id, generate_payload()});
+      ++position;
       wait_until("the learner to have the write",
                  [&] { return get_replica(kLearner).get_status().commit_position == position; });
       world_.run_for(100ms);
