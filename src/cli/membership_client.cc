@@ -138,6 +138,15 @@ Status MembershipClient::prepare_voters(const Membership& next, bool allows_abse
     if (status)
       status = wait_until_ready(next.voters, max_absent_count, list_member_names(removed));
   }
+  // A learner with a higher retention limit than the voters' may be copying from a removed one.
+  if (status && !removed.empty()) {
+    std::vector<Member> learners = next.learners;
+    std::erase_if(learners, [&](const Member& member) {
+      return !is_node_reachable(fetch_statuses({member}).front());
+    });
+    status = wait_until_ready(learners, learners.size(), list_member_names(removed),
+                              /*awaits_minority=*/false);
+  }
   if (status && next.list_voter_slots() != membership_.list_voter_slots()) {
     status =
         check_voters_are_reachable(*client_, config_, next.voters, next.voters, max_absent_count);
@@ -173,6 +182,8 @@ Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
                                     status.value("name", ""), holder));
       }
       if (is_node_ready(status) && is_in_generation) continue;
+      lacks_history |= !removed_names.empty() && status.value("role", "") == "learner" &&
+                       (status.contains("history_gap") || status.contains("state_transfer"));
       (is_node_reachable(status) ? waits : absences)
           .push_back(fmt::format(
               "{}: {}", status.value("name", ""),

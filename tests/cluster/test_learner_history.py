@@ -1,6 +1,8 @@
 """History and checkpoints that only a learner has."""
 
 import fcntl
+import os
+import shutil
 import signal
 import subprocess
 import time
@@ -57,6 +59,37 @@ def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster,
         errors = removal.stderr.read()
         assert removal.wait() == 0, errors
     assert read_request_ids(cluster) == request_ids
+
+
+def test_removal_waits_for_a_learner_that_copies_what_the_voters_have_trimmed(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set", "log.retention_bytes=77777777",
+                            "--set", "log.segment_bytes=65536", "--set", "wal.catch_up_bytes=0",
+                            "--set", "log.backfill_bytes_per_second=65536",
+                            "--set", "storage.checkpoint_interval_bytes=65536",
+                            "--set", "protocol.log_memory_bytes=65536")
+    for _ in range(2):
+        cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    client = cluster.connect_client()
+    for number in range(80):
+        client.execute_command("LOG.APPEND", f"entry-{number}", os.urandom(4000))
+    wait_until(lambda: cluster.get_node_status("replica-1")["commit_position"] == 80 and
+               cluster.get_metric("replica-1", "history_missing_entries") == 0)
+
+    # Only the voter gets a low limit.
+    config = cluster.config_path.read_text()
+    cluster.config_path.write_text(config.replace("77777777", "8000"))
+    for name in ("replica-2", "replica-0"):
+        cluster.stop_node(name)
+    cluster.start_node("replica-0")
+    wait_until(lambda: cluster.get_metric("replica-0", "history_first_position") > 40)
+    cluster.config_path.write_text(config)
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    cluster.start_node("replica-2")
+    wait_until(lambda: cluster.get_node_status("replica-2").get("commit_position", 0) > 0)
+    cluster.run_with_config("member", "remove", "replica-1")
+    assert cluster.get_metric("replica-2", "history_missing_entries") == 0
+    assert cluster.get_metric("replica-2", "history_first_position") == 1
 
 
 def test_removal_waits_for_the_repair_of_an_unread_corrupt_block(start_cluster):
