@@ -648,11 +648,8 @@ class OpenHistory final : public History {
     // cannot wait, must not tell its client that the entry is trimmed.
     auto [end, retention_bytes] = catalog_.get_deferred_trim();
     // They must also wait for the entries that this replica may adopt.
-    if (const Position first_orphaned = orphans_.find_first_position(); first_orphaned < end) {
-      CIDREL_ASSIGN_OR_RETURN(const Bytes absence_end,
-                              repair_.handle_absence_request(encode_values(request.from)));
-      end = std::min(end, std::max(first_orphaned, *decode_value<Position>(absence_end)));
-    }
+    if (const Position first_orphaned = orphans_.find_first_position(); first_orphaned < end)
+      end = std::min(end, std::max(first_orphaned, repair_.find_absence_end(request.from)));
     if (request.can_wait && request.from < end) {
       return HistoryPage{.is_trimmed = true,
                          .oldest_position = end,

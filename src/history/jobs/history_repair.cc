@@ -193,7 +193,11 @@ HistoryRepair::Gap HistoryRepair::confirm_absence(PositionRange range) {
 Result<Bytes> HistoryRepair::handle_absence_request(ByteView request) const {
   const auto from = decode_value<Position>(request);
   if (!from) return make_error("malformed {} request", kHistoryAbsenceMethod);
-  Position end = std::max(*from, catalog_.get_first_position());
+  return encode_values(find_absence_end(*from));
+}
+
+Position HistoryRepair::find_absence_end(Position from) const {
+  Position end = std::max(from, catalog_.get_first_position());
   const std::scoped_lock lock(gaps_mutex_);
   for (const PositionRange& range : absent_ranges_) {
     if (!range.contains(end)) continue;
@@ -201,7 +205,7 @@ Result<Bytes> HistoryRepair::handle_absence_request(ByteView request) const {
     const auto missing = catalog_.find_missing(end, range.last);
     if (missing && missing->range.contains(end)) end = missing->range.last + 1;
   }
-  return encode_values(end);
+  return end;
 }
 
 HistoryRepair::Gap HistoryRepair::find_gap(Position position) const {
@@ -578,6 +582,7 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
   size_t damaged_count = 0;
   size_t lagging_count = 0;
   std::vector<ReplicaIndex> lacking_peers;
+  std::vector<ReplicaIndex> untrimmed_peers;  // They have answered.
   const uint64_t silent_mask = silent_mask_ | unresponsive_mask;
   const std::vector<ReplicaIndex> peers = order_peers(silent_mask);
   for (const ReplicaIndex peer : peers) {
@@ -599,6 +604,7 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       return page;
     }
     if (page || reports_damage(page)) lacking_peers.push_back(peer);
+    if (page ? !page->is_trimmed : reports_damage(page)) untrimmed_peers.push_back(peer);
     if (!page) {
       damaged_count += reports_damage(page);
       // The peer has yet to join this log.
@@ -626,7 +632,19 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
                        .retention_bytes = retention_bytes};
     const bool is_archived = checker_ != nullptr && request.from > dropped_position;
     if (is_archived || is_within_limit(options_, retention_bytes)) return report;
-    return read_trimmed_from_other_members(request, std::move(report), awaits_members);
+    Result<HistoryPage> page = read_trimmed_from_other_members(request, report, awaits_members);
+    if (!page || !page->is_trimmed || !awaits_members || retention_bytes == 0 ||
+        checker_ != nullptr)
+      return page;
+    // A peer may have a higher limit too, and be down or have yet to adopt its orphans.
+    const auto confirms_absence = [&](ReplicaIndex peer) {
+      return fetch_absent_range(peer, {request.from, request.from}).get_count() > 0;
+    };
+    if (trimmed_count + untrimmed_peers.size() == peers.size() &&
+        std::ranges::all_of(untrimmed_peers, confirms_absence)) {
+      return page;
+    }
+    return make_lost_error(request.from);
   }
   const bool is_lost_on_peers = peers.empty() || (damaged_count > 0 && has_all_answers);
   if (auto page = is_lacking ? read_from_other_members(request) : std::nullopt;

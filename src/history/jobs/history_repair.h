@@ -83,8 +83,9 @@ class HistoryRepair {
   std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
   // Serves the peers' read_blocks_from_peer().
   Result<Bytes> handle_block_request(ByteView request) const;
-  // Returns the first position from the requested one on that is neither absent nor trimmed.
-  Result<Bytes> handle_absence_request(ByteView request) const;
+  // Returns the first position from `from` on that is neither absent nor trimmed.
+  Position find_absence_end(Position from) const;
+  Result<Bytes> handle_absence_request(ByteView request) const;  // Serves that function.
   // Once nothing is missing, and after a discard, since the gaps belong to the previous log.
   void clear_gaps();
 

@@ -357,6 +357,34 @@ TEST_F(SourceTrimTest, OrphansOfAnotherLogOnlyDelayTheReport) {
   EXPECT_TRUE(wait_until([&] { return reports_trim(); }));
 }
 
+class MixedLimitTest : public LastCopyTest {
+ protected:
+  // Only replica 0 keeps all entries, and it is down when replica 2 starts without a limit.
+  void SetUp() override {
+    archive_store = nullptr;
+    ASSERT_TRUE(open_replica(0) && commit_through(0, 2000));
+    stop_replica(0);
+    options.retention_bytes = kLimitBytes;
+    ASSERT_TRUE(open_replica(1) && commit_through(1, 2000) && wait_for_trim(1, 1000));
+    run_for(200ms);  // The trim ends.
+    options.retention_bytes = 0;
+    ASSERT_TRUE(open_without_history(2, 2000));
+    const History& history = *replicas[2].history;
+    ASSERT_TRUE(
+        wait_until([&] { return history.get_lost_count() == history.get_missing_count(); }));
+  }
+};
+
+TEST_F(MixedLimitTest, ReplicaWithoutALimitCopiesFromAVoterThatReturns) {
+  ASSERT_TRUE(open_replica(0) && wait_for_repair(2));
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {2000}}));
+}
+
+TEST_F(MixedLimitTest, TrimIsFollowedOnceThatVoterHasLostItsDisk) {
+  ASSERT_TRUE(open_without_history(0, 2000) && wait_for_repair(2) && wait_for_repair(0));
+  EXPECT_GT(get_first_local_position(2), 1000);
+}
+
 class UnhashedOrphanTest : public SoleCopyTest {
  protected:
   UnhashedOrphanTest() { archive_store = nullptr; }
