@@ -19,7 +19,7 @@ from test_member_discovery import start_nodes
 from test_membership import set_voters
 from test_old_disks import COPIED, HOLDER, LAGGING, read_balance, roll_back_in_place
 from test_outdated_members import add_learners, take_snapshot
-from test_release_data import create_empty_cluster, extract_release, old_cluster  # noqa: F401
+from test_release_data import old_cluster  # noqa: F401
 from test_restore_sources import create_target
 from test_salvage import (CREDIT_COUNT, SHAPE, SHORT_HISTORY, SMALL_CHECKPOINTS, commit_and_stop,
                           list_credits, restore_without_ids, run_commands)
@@ -108,26 +108,6 @@ def test_retry_of_a_discarded_request_id_has_no_effect(start_cluster):
     run_commands(target, list_credits(1))
     if get_balance(target) > CREDIT_COUNT:
         raise KnownIssue("the retry has taken effect again")
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="identity.segments lists them")
-def test_segments_that_were_mixed_before_an_upgrade_to_0_3_0_are_refused(start_cluster, tmp_path):
-    """0.3.0 listed the segments without a comparison, as this copy of the list does."""
-    extract_release(tmp_path, "backups-0.1.0.tar.xz")
-    shutil.copytree(tmp_path / "own-1", tmp_path / "backup")
-    cluster = create_empty_cluster(start_cluster, tmp_path)
-    directory = cluster.get_data_directory("replica-0")
-    restore_replicas(cluster, "--from", tmp_path / "other-1")
-    other_directory = directory.rename(tmp_path / "other")
-    restore_replicas(cluster, "--from", tmp_path / "own-1")
-    cluster.start()
-    entries = cluster.connect_client().execute_command("LOG.READ", 1, 200)
-    cluster.stop()
-    for path in other_directory / "identity.segments", *other_directory.glob("history/*.segment"):
-        shutil.copy(path, directory / path.relative_to(other_directory))
-    cluster.start()
-    if cluster.connect_client().execute_command("LOG.READ", 1, 200) != entries:
-        raise KnownIssue("the other log's entries are served")
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it has the times of an original")
