@@ -62,7 +62,8 @@ def test_removal_waits_until_the_voters_have_the_learners_history(start_cluster,
 
 
 def test_removal_waits_for_a_learner_that_copies_what_the_voters_have_trimmed(start_cluster):
-    cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set", "log.retention_bytes=77777777",
+    cluster = start_cluster("--replicas", 1, "--proxies", 1,
+                            "--set", "log.retention_bytes=77777777",
                             "--set", "log.segment_bytes=65536", "--set", "wal.catch_up_bytes=0",
                             "--set", "log.backfill_bytes_per_second=65536",
                             "--set", "storage.checkpoint_interval_bytes=65536",
