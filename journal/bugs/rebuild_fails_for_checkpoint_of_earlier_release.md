@@ -18,8 +18,13 @@ replica would differ in its state hash from an intact one that returns.
 **Several changes.** If that order fails, the rebuild tries every subset of up to 24 such holds
 (`CheckpointWithFewReusedIdsIsRebuiltAfterTwoChangesOfTheBatchAge`, an expected failure before).
 
-**Still open.** With more holds, that is a subset sum over 128-bit hashes, whose cost doubles with each. A reused ID within one batch of
-the floor can fail too.
+**Without any change.** An independent tester (a model) saw two such failures on real processes. The source's floor advanced
+only between batches, and the replay's with each write, so the source had kept an ID just below it. With over 24 holds, the subsets
+are now those of the 24 whose IDs are nearest to the floor, and the others count as dropped.
+`CheckpointIsRebuiltAlthoughABatchHasKeptAnIdBelowTheFloor` fails without that. The tester's workload failed in 2 of 16 runs
+before, and in none of 16 after. The former expected failure passes too, so its successor keeps an ID far below the floor.
+
+**Still open.** A kept ID that is not among those 24. That is a subset sum over 128-bit hashes, whose cost doubles with each hold.
 
 **Tests.** `RequestIdExpiryTest.CheckpointOfAnEarlierReleaseIsRebuiltAfterAChangeOfTheBatchAge`, and the expected failure
 `KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge`.

@@ -18,14 +18,22 @@ Hash128 hash_record(Mutation mutation) {
 struct Candidate {
   // The source has the superseded position if the batch age changed at or after this one.
   Position min_change_position;
+  uint64_t floor_distance = 0;  // Of the superseded position, at the write that reused its ID.
   Hash128 hash_difference;
   Bytes mutation;
 };
 
-// Tries every subset, in the order of a Gray code, so that each takes one addition.
-std::optional<Bytes> find_subset_mutations(const std::vector<Candidate>& candidates, Hash128 hash,
+// The source's floor advanced only between batches, so it may have kept the records just below.
+// Tries every subset of the nearest candidates, in the order of a Gray code, so that each takes one
+// addition. The others count as dropped.
+std::optional<Bytes> find_subset_mutations(std::vector<Candidate> candidates, Hash128 hash,
                                            Hash128 expected_hash) {
-  if (candidates.size() > kMaxSubsetCandidates) return std::nullopt;
+  std::ranges::sort(candidates, {}, &Candidate::floor_distance);
+  Bytes mutations;
+  for (; candidates.size() > kMaxSubsetCandidates; candidates.pop_back()) {
+    hash = hash + candidates.back().hash_difference;
+    mutations += candidates.back().mutation;
+  }
   uint32_t mask = 0;
   for (uint32_t step = 1; hash != expected_hash; ++step) {
     const size_t index = std::countr_zero(step);
@@ -34,7 +42,6 @@ std::optional<Bytes> find_subset_mutations(const std::vector<Candidate>& candida
     const Hash128 difference = candidates[index].hash_difference;
     hash = (mask >> index & 1) != 0 ? hash + difference : hash - difference;
   }
-  Bytes mutations;
   for (size_t index = 0; index < candidates.size(); ++index) {
     if ((mask >> index & 1) != 0) mutations += candidates[index].mutation;
   }
@@ -80,6 +87,7 @@ std::optional<Bytes> find_superseded_position_mutations(const StateTable& table,
           encoding, mutation->get_key(), encode_pinned_record(pinned.request, pinned.value, value));
       // Until the change, the floor rose by one with each write.
       candidates.push_back({position + (floor_at_change - std::min(superseded, floor_at_change)),
+                            window.get_floor(position - 1) - superseded,
                             hash_record(replacement) - hash_record(*mutation),
                             Bytes(replacement.get_encoding())});
     }
@@ -91,7 +99,7 @@ std::optional<Bytes> find_superseded_position_mutations(const StateTable& table,
   Bytes mutations;
   for (auto next = candidates.begin(); hash != expected_hash; ++next) {
     if (next == candidates.end())
-      return find_subset_mutations(candidates, table.get_hash(), expected_hash);
+      return find_subset_mutations(std::move(candidates), table.get_hash(), expected_hash);
     hash = hash + next->hash_difference;
     mutations += next->mutation;
   }

@@ -21,8 +21,8 @@ std::optional<Bytes> find_window_record(const StateTable& table, const StateSumm
 
 // `table` comes from a replay that has dropped no request ID, so each pinned record that reuses an
 // ID has a superseded position. Returns the mutations that remove it where the source had dropped
-// the earlier record, provided that its batch age changed at most once, or that there are few such
-// records.
+// the earlier record, provided that its batch age changed at most once, or that it had kept only
+// records among the few nearest to the floor.
 std::optional<Bytes> find_superseded_position_mutations(const StateTable& table,
                                                         const DedupWindow& window,
                                                         Hash128 expected_hash);

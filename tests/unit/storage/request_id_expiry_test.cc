@@ -52,6 +52,17 @@ class RequestIdExpiryTest : public testing::Test, public StorageHarness {
                                  {.version = kLastBatchVersionWithoutTrailer,
                                   .known_position = storage->get_commit_position()}));
   }
+  // Only the last hold has a superseded position, which `credit_count` moves below the floor.
+  void commit_holds_across_two_changes(int credit_count) {
+    restart_with_retention({10, 5});
+    commit_credits(80);
+    for (int number = 1; number < 30; ++number) commit_legacy_hold(number);
+    commit_legacy_hold(60);
+    restart_with_retention({10, 1000});
+    commit_credits(credit_count);
+    commit_legacy_hold(112);
+    restart_with_retention({10, 5});
+  }
   void rebuild_state() {
     write_checkpoint();
     const Manifest manifest = get_manifest();
@@ -136,16 +147,26 @@ TEST_F(RequestIdExpiryTest, CheckpointWithFewReusedIdsIsRebuiltAfterTwoChangesOf
   rebuild_state();
 }
 
-// An expected failure: see journal/bugs/rebuild_fails_for_checkpoint_of_earlier_release.md.
-TEST_F(RequestIdExpiryTest, KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge) {
+TEST_F(RequestIdExpiryTest, CheckpointIsRebuiltAlthoughABatchHasKeptAnIdBelowTheFloor) {
   restart_with_retention({10, 5});
   commit_credits(80);
-  for (int number = 1; number < 30; ++number) commit_legacy_hold(number);
-  commit_legacy_hold(60);
-  restart_with_retention({10, 1000});
-  commit_credits(50);
-  commit_legacy_hold(112);
-  restart_with_retention({10, 5});
+  commit_legacy_hold(1);
+  // The batch begins with the floor at 66. The replay of its hold has one of 68.
+  commit_payload(build_payload(
+      commands, {"LEDGER.CREDIT x a 1", "LEDGER.CREDIT y a 1", "LEDGER.HOLD id67 a 1"},
+      {.version = kLastBatchVersionWithoutTrailer, .known_position = {81}}));
+  for (int number = 2; number < 30; ++number) commit_legacy_hold(number);
+  rebuild_state();
+}
+
+TEST_F(RequestIdExpiryTest, CheckpointIsRebuiltAfterTwoChangesIfTheKeptIdsAreNearTheFloor) {
+  commit_holds_across_two_changes(/*credit_count=*/50);
+  rebuild_state();
+}
+
+// An expected failure: see journal/bugs/rebuild_fails_for_checkpoint_of_earlier_release.md.
+TEST_F(RequestIdExpiryTest, KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge) {
+  commit_holds_across_two_changes(/*credit_count=*/150);
   write_checkpoint();
   ASSERT_NO_FATAL_FAILURE(restart_with_damaged_state(get_manifest()));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(storage->describe_damage(), ""), "the manifest's hash");
