@@ -99,6 +99,10 @@ A model that had written none of them read these.
 | `test_fault_that_a_slow_action_delays_is_still_injected` | It asserts only a lower bound on a time, so a slow host cannot fail it |
 | `AnnouncedSuccessorTest` replaces a test of the stop after 3 s | As strict: it has the three earlier cases. The invariant accepts the new suspension only beside a later epoch |
 | The simulator expects the exit of a member that only an abandoned generation has | Wider, but only for hosts of that generation, and only while a running voter lacks the member |
+| A simulated call over a cut link ends after 100 ms once it is cancelled | The real client does the same |
+| A restart before the first durable record may give an unconfirmed disk | Wider only while the write-ahead log is empty. The product then waits, which is safe |
+| The expected failure for segments that 0.3.0 had listed is deleted | The bug is fixed. A passing test and an expected failure for the remainder replace it |
+| `OrphanTimeTest` waits for the archive in its setup | No assertion has changed |
 
 Three new expected failures compared a balance with 10. In one seed that read had got an error, which also differs from 10. They now first
 require another account's balance.
@@ -114,6 +118,8 @@ Each had failed while the host stole much of the CPU, or two suites shared one d
 | `failover-pause` under TSan, with 192 errors | A proxy refuses commands after 1 s without a quorum. The host stole 21 cores, the failover took 0.93 s, and two proxies waited up to 1 s for a core. They share one scheduling group with the load generator | The three failover profiles assert a duration, so they have the mark `exclusive` now |
 | `test_promises_hold_during_faults`, seed 2, twice in the same 80 s | Starts of damaged replicas took 15 and 58 s on the shared disk. One then had a current log, and executed it from index 0. That pauses while too many checkpoints are pending, which is the likely cause of its lag; no metric was kept | None. It passed 11 runs under load |
 | The window test of `test_restore_damage.py` | Its 60 s include about 400 commits in sequence, so it fails once a commit takes 150 ms. That replica had needed 13 s to start | None. The wait took 9 s at a load average of 300, and 20 runs passed |
+
+A second model read both changes, and found the assertions, limits and workloads unchanged.
 
 The random seeds still have no former voters that renew beside serving ones. The host was too busy to sweep such a fault over enough seeds.
 

@@ -685,6 +685,8 @@ TEST_F(ArchiveProofTest, EntriesBeforeALateArchiveAreTrimmedOnceDeclared) {
   write_fork_of_earlier_release(7, 2101, 0);
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2300));
   ASSERT_TRUE(declare_range(ForkKind::kOwnRange, {{2001}, {2100}}));  // This harness has no audit.
+  // A known issue: the answer should be TRIMMED without a declaration.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_source(0)({Position{1}, 1})), "Actual: false");
   expect_errors_until_declared({{1}, {2000}});
 }
 
