@@ -50,6 +50,23 @@ class LineageScenario : public MembershipScenario {
     EXPECT_EQ(call_command(0, {"LEDGER.CREDIT", "last", "account", "1"}).balance, balance + 1);
   }
 
+  // The rollback leaves no evidence, so the log keeps its ID. Only the stopped learner has the
+  // seal.
+  void roll_back_voters_before_a_seal() {
+    options_.replica.protocol.trust_rebooted_disks = true;
+    verifies_history_ = false;
+    start_with_learners(1);
+    take_snapshots();
+    commit_version_change();
+    wait_for_convergence();
+    for (Host* host : cluster_->get_hosts()) host->crash();
+    for (const HostIndex host : {0, 1, 2}) get_replica(host).restore_disk(snapshots_[host]);
+    cluster_->abandon_served_logs();
+    cluster_->set_membership(snapshot_membership_);
+    for (const HostIndex host : {0, 1, 2}) get_replica(host).start();
+    cluster_->get_proxy(0).start();
+  }
+
   void expect_stopped_replica(HostIndex host, std::string_view reason) {
     EXPECT_EQ(get_replica(host).get_status().state, ReplicaState::kDiverged);
     EXPECT_THAT(get_replica(host).get_status().reason, HasSubstr(reason));
@@ -352,27 +369,34 @@ TEST_P(LineageScenario, DiskOfAnUnrelatedLogWithALaterEpochStops) {
   expect_stopped_replica(2, "another format");
 }
 
-// The rollback leaves no evidence, so the log keeps its ID.
 TEST_P(LineageScenario, SealThatTheCommittedEntriesContradictIsNotAdopted) {
-  options_.replica.protocol.trust_rebooted_disks = true;
-  verifies_history_ = false;
-  start_with_learners(1);
-  take_snapshots();
-  commit_version_change();
-  wait_for_convergence();
-  for (Host* host : cluster_->get_hosts()) host->crash();
-  for (const HostIndex host : {0, 1, 2}) get_replica(host).restore_disk(snapshots_[host]);
-  cluster_->abandon_served_logs();
-  cluster_->set_membership(snapshot_membership_);
-  for (const HostIndex host : {0, 1, 2}) get_replica(host).start();
-  cluster_->get_proxy(0).start();
+  roll_back_voters_before_a_seal();
   commit_credits(0, "account", 5);
+  // A follower learns of a commit after the client does.
+  wait_until("the commit on every voter", [&] {
+    return std::ranges::all_of(std::array<HostIndex, 3>{0, 1, 2}, [&](HostIndex host) {
+      const ReplicaStatus status = get_replica(host).get_status();
+      return status.commit_point == cluster_->find_leader()->get_status().last_index;
+    });
+  });
   get_replica(3).start();
   world_.run_for(2s);
   for (const HostIndex host : {0, 1, 2}) {
     EXPECT_EQ(get_generation_of(host), snapshot_membership_.get_generation());
     expect_stopped_replica(host, "old disks");
   }
+}
+
+// See journal/bugs/seal_recognized_without_hash.md.
+TEST_P(LineageScenario, KnownIssueFollowersThatKnowNoCommitAdoptAContradictingSeal) {
+  roll_back_voters_before_a_seal();
+  commit_credits(0, "account", 1);
+  const HostIndex follower = (cluster_->find_leader()->get_index() + 1) % 3;
+  get_network().add_rule({get_replica_mask(0, 1, 2), get_replica_mask(0, 1, 2)});
+  get_replica(3).start();
+  world_.run_for(2s);
+  const bool is_adopted = get_generation_of(follower) > snapshot_membership_.get_generation();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_adopted), "is_adopted");
 }
 
 class RevivedLogScenario : public LineageScenario {
