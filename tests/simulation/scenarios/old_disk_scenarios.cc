@@ -431,18 +431,23 @@ TEST_P(TrustedOldDiskScenario, KnownIssueRecycledUnsyncedEntriesHideARollback) {
 
 TEST_P(OldDiskScenario, LateProxyAcceptsAnIntactLogThatHasLeftMemory) {
   start_cluster();
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).crash();
   int balance = 0;
-  for (const Duration stall_duration : {0s, 3s}) {
+  for (const bool are_reads_stalled : {false, true}) {
     commit_credits(0, "alice", 1);
     const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
-    commit_in_new_views(1, 1);
+    commit_credits(1, "bob", 1);
     trim_logs_and_restart();
-    // The leader's read of the log hash must not hold the proxy up for as long as the disk stalls.
     const MonotonicTime start_time = world_.get_time();
-    cluster_->find_leader()->get_disk().stall_until(start_time + stall_duration);
+    if (are_reads_stalled)
+      cluster_->find_leader()->get_disk().set_read_time_per_byte(1s, start_time + 3s);
+    const uint64_t read_count = count_probe_hits("protocol.log_hash_read_from_disk");
     get_network().remove_rule(rule);
     EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, ++balance);
     EXPECT_LT(world_.get_time() - start_time, 2s);
+    if (!are_reads_stalled) {
+      EXPECT_GT(count_probe_hits("protocol.log_hash_read_from_disk"), read_count);
+    }
   }
 }
 

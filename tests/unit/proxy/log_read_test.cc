@@ -394,12 +394,13 @@ TEST_F(LogReadTest, NewLogIsNotTakenForArchivedLikeTheReplacedOne) {
   reader_ = connect_client();
   for (int index = 0; index < 9000; ++index) send_command(writer_, {"LOG.APPEND", "id", "x"});
   scheduler_.run_for(1s);
+  const size_t earlier_count = count_history_reads();
   for (const char* from : {"500", "1000"}) {
     send_command(reader_, {"LOG.READ", from, "500"});
     scheduler_.run_for(50ms);
   }
   // Two pages of an archive cause no prefetch.
-  EXPECT_GT(count_history_reads(), 2u);
+  EXPECT_GT(count_history_reads() - earlier_count, 2u);
 }
 
 TEST_F(LogReadTest, FailedOrExpiredPrefetchDoesNotAffectALaterRead) {
