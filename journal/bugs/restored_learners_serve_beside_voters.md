@@ -12,6 +12,7 @@
 - **The opposite case:** The voters were believed lost, the renewal is in use, and a majority of the old voters returns behind a
   partition. The evidence is the same, so the renewal stops here too, where both logs used to serve. Nothing is deleted: the operator
   stops the old voters and restarts the others.
-- **Tests:** That scenario now requires the stop, and fails without the fix. `NodeWithoutALogPrefersAServingLogThatIsAheadOfItsRenewal`,
+- **Tests:** That scenario now requires the stop, and fails for all three seeds with `is_ahead_of_renewal` disabled. `NodeWithoutALogPrefersAServingLogThatIsAheadOfItsRenewal`,
   and `BUG_RENEWAL_IGNORES_ORIGINAL` in the model.
+- **Gap in the fix:** [A starting proxy](starting_proxy_follows_stale_renewal.md) could still take the renewal.
 - **Limit:** A proxy that has served the renewal returns to the original only after a restart. The random seeds do not reach this state.
