@@ -448,10 +448,15 @@ void Executor::skip_command(const PreparedBatch& batch, const PreparedCommand& c
       batch.is_deferrable[request_index] != 0) {
     const DedupKey& key = batch.request_keys[request_index];
     const std::optional<RequestRecord> record = transaction_.find_request(key);
+    // An unanswered predecessor may have had a later known position, and so reuse an expired ID.
+    const bool is_record_final =
+        record &&
+        (are_predecessors_answered || record->position > window_.get_threshold(executed_.position));
     // A newer record may be that of a later command of the stream, which a read must not see. The
     // same write would get its reply from that record after a resubmission too.
-    if (record && (record->position <= member_->header.known_position ||
-                   (spec.is_write() && record->fingerprint == batch.fingerprints[request_index]))) {
+    if (is_record_final &&
+        (record->position <= member_->header.known_position ||
+         (spec.is_write() && record->fingerprint == batch.fingerprints[request_index]))) {
       CIDREL_PROBE("state.retry_answered_out_of_order");
       return answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
     }

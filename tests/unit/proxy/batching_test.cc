@@ -446,6 +446,24 @@ TEST_F(BatchingTest, DeferredCancelGetsForgottenOnlyIfNoEarlierCopyCanExecute) {
   EXPECT_THAT(defer_cancel(), StartsWith("-FORGOTTEN "));
 }
 
+// See journal/bugs/forgotten_cancels_take_a_commit_each.md.
+TEST_F(BatchingTest, KnownIssueSkippedCancelBesideAnOlderResubmissionGetsTimeout) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  const ConnectionId other_id = connect_client();
+  set_deferral(Deferral::kReading);
+  send_command(id, {"LOG.APPEND", "old", ""});
+  send_command(other_id, {"LOG.APPEND", "a", ""});
+  ASSERT_EQ(receive_bytes(other_id), ":1\r\n");
+  for (const size_t count = list_batches().size(); list_batches().size() == count;)
+    scheduler_.run_for(10us);
+  send_command(id, {"REQUEST.CANCEL", "absent", "SINCE", "0"});
+  scheduler_.run_for(500ms);
+  set_deferral(std::nullopt);
+  const Bytes replies = receive_bytes(id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replies, StartsWith(":2\r\n-FORGOTTEN ")), "SINCE left");
+}
+
 TEST_F(BatchingTest, EachCommandTimesOutByItsOwnArrivalAndIsThenAbandoned) {
   start_proxy();
   const ConnectionId id = connect_client();

@@ -118,6 +118,25 @@ TEST_F(ExactSinceTest, LookupsOfExpiredIdsShareACommit) {
   EXPECT_EQ(execute_payload(payload), (Lines{"null", "null", "FORGOTTEN", "null"}));
 }
 
+TEST_F(ExactSinceTest, LookupBehindASkippedReuseOfItsIdGetsNoExpiredRecord) {
+  set_retention(3, 100);
+  append_entries(10);
+  BatchBuilder builder({.has_exact_since = true});
+  builder.begin_segment({.stream_id = 1});
+  for (const std::string line : {"REQUEST.CANCEL absent SINCE 0", "REQUEST.CANCEL r6",
+                                 "REQUEST.GET r6", "LOG.APPEND r6 x", "REQUEST.GET r8"}) {
+    const bool is_new_id = line == "REQUEST.CANCEL r6";
+    if (is_new_id) builder.add_new_id_proof({.superseded_position = {6}});
+    builder.add_command(*commands.find_command(line.substr(0, line.find(' '))),
+                        *encode_line(commands, line));
+    if (!is_new_id) builder.mark_deferrable();
+  }
+  builder.end_segment();
+  // A resubmission has the lowest known position of its commands, for which r6 has not expired.
+  EXPECT_EQ(execute_payload(std::make_shared<const Bytes>(builder.finish({.known_position = {8}}))),
+            (Lines{"FORGOTTEN", "skipped", "skipped", "skipped", "8 ok"}));
+}
+
 TEST_F(ExactSinceTest, LogInfoOfAnOutdatedProxyCountsNoExpiredId) {
   set_retention(3, 100);
   append_entries(10);
