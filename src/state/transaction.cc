@@ -13,8 +13,10 @@ namespace {
 // Few entries have larger undo and redo logs.
 constexpr size_t kMinCompactionBytes = size_t{8} << 20;
 
-// Smaller values do not count in get_mutated_bytes(). A change needs a new batch attribute.
+// Smaller values count in get_mutated_bytes() only if one write changes kMinLargeWriteBytes of them
+// in KeySpace::kApplication. A change of either constant needs a new batch attribute.
 constexpr size_t kMinLargeValueBytes = 1024;
+constexpr size_t kMinLargeWriteBytes = 16 << 10;
 
 bool has_large_value(ByteView log) {
   while (log.size() >= kMinLargeValueBytes) {
@@ -24,15 +26,15 @@ bool has_large_value(ByteView log) {
   return false;
 }
 
-// Sums the large old and new values of the keys whose value a write has changed. Compatible
-// programs agree on those, but not on their mutations, and replicas not on a pinned record's
-// encoding.
+// Sums the old and new values of the keys whose value a write has changed. Compatible programs
+// agree on those, but not on their mutations, and replicas not on a pinned record's encoding.
 uint64_t count_changed_bytes(ByteView undo_log, const StateTable& table) {
   std::vector<Mutation> mutations;
   while (const auto mutation = Mutation::take_first(undo_log)) mutations.push_back(*mutation);
   std::ranges::stable_sort(mutations, {}, &Mutation::get_key);
   mutations.erase(std::ranges::unique(mutations, {}, &Mutation::get_key).begin(), mutations.end());
-  uint64_t byte_count = 0;
+  uint64_t large_value_bytes = 0;
+  uint64_t small_value_bytes = 0;
   for (const Mutation mutation : mutations) {
     std::array values{mutation.get_record().get_value(),
                       table.find(mutation.get_key()).value_or(ByteView())};
@@ -41,10 +43,15 @@ uint64_t count_changed_bytes(ByteView undo_log, const StateTable& table) {
         value = decode_pinned_record(value).value;
     }
     if (values[0] == values[1]) continue;
-    for (const ByteView value : values)
-      byte_count += value.size() >= kMinLargeValueBytes ? value.size() : 0;
+    for (const ByteView value : values) {
+      if (value.size() >= kMinLargeValueBytes) {
+        large_value_bytes += value.size();
+      } else if (mutation.get_key().space == KeySpace::kApplication) {
+        small_value_bytes += value.size();
+      }
+    }
   }
-  return byte_count;
+  return large_value_bytes + (small_value_bytes >= kMinLargeWriteBytes ? small_value_bytes : 0);
 }
 
 void check_value_size(size_t size) {
@@ -127,8 +134,10 @@ void Transaction::finish_write(const DedupKey& key, RequestRecord& record) {
                    encode_pinned_record(record, pinned_value_.get_view(), scratch_));
   }
   const ByteView undo_log = undo_log_.get_view().substr(command_undo_offset_);
-  if (has_large_value(undo_log) ||
-      has_large_value(redo_log_.get_view().substr(command_redo_offset_))) [[unlikely]] {
+  const ByteView redo_log = redo_log_.get_view().substr(command_redo_offset_);
+  // The logs contain each old and new value, so any other write counts 0 bytes.
+  if (undo_log.size() + redo_log.size() >= kMinLargeWriteBytes || has_large_value(undo_log) ||
+      has_large_value(redo_log)) [[unlikely]] {
     mutated_bytes_ += count_changed_bytes(undo_log, *table_);
   }
 }
@@ -192,9 +201,11 @@ void Transaction::set_value(ByteView key, KeySpace space, const std::optional<By
   }
   if (value) check_value_size(value->size());
   const TableKey table_key = make_key(key, space);
-  // get_mutated_bytes() omits it, so it must take no memory in the logs.
-  if (value && value->size() >= kMinLargeValueBytes && table_->find(table_key) == value)
-      [[unlikely]] {
+  // get_mutated_bytes() omits an unchanged value, so it must take little memory in the logs.
+  if (value &&
+      (value->size() >= kMinLargeValueBytes ||
+       redo_log_.get_size() - command_redo_offset_ >= kMinLargeWriteBytes / 2) &&
+      table_->find(table_key) == value) [[unlikely]] {
     return;
   }
   apply_mutation(table_key, value);

@@ -133,13 +133,24 @@ TEST(LargeEntryTest, ProgramsWithTheSameStatesDeferTheSameWrites) {
   EXPECT_EQ(execute_pipeline(redundant_state, 0, 100, {.has_exact_since = true}), replies);
 }
 
-// See journal/bugs/one_batch_of_large_values_exceeds_memory_limit.md.
-TEST(LargeEntryTest, KnownIssueEntryThatChangesManySmallValuesHoldsCopiesOfAll) {
+TEST(LargeEntryTest, EntryThatChangesManySmallValuesDefersItsLaterWrites) {
+  BitmapExecutor state(100);
+  BitmapExecutor redundant_state(100);
+  state.store.small_value_count = redundant_state.store.small_value_count = 128;
+  redundant_state.store.has_redundant_mutations = true;
+  const Lines replies = execute_pipeline(state, 0, 100, {.has_exact_since = true});
+  EXPECT_LT(state.executor.get_speculative_bytes(), 10U << 20);
+  EXPECT_EQ(execute_pipeline(redundant_state, 0, 100, {.has_exact_since = true}), replies);
+}
+
+TEST(LargeEntryTest, UnchangedSmallValuesTakeLittleMemory) {
   BitmapExecutor state(100);
   state.store.small_value_count = 128;
-  execute_pipeline(state, 0, 100, {.has_exact_since = true});
-  const uint64_t speculative_bytes = state.executor.get_speculative_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(speculative_bytes, 10U << 20), "speculative_bytes");
+  TableBuilder builder;
+  execute_pipeline(state, 0, 100, {});
+  state.executor.commit({1}, builder);
+  EXPECT_EQ(execute_pipeline(state, 100, 200, {.has_exact_since = true}).back(), "200 ok");
+  EXPECT_LT(state.executor.get_speculative_bytes(), 10U << 20);
 }
 
 TEST(LargeEntryTest, KnownIssueEntryOfAnEarlierReleaseHoldsCopiesOfAllLargeValues) {
