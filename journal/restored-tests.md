@@ -103,6 +103,8 @@ A model that had written none of them read these.
 | A restart before the first durable record may give an unconfirmed disk | Wider only while the write-ahead log is empty. The product then waits, which is safe |
 | The expected failure for segments that 0.3.0 had listed is deleted | The bug is fixed. A passing test and an expected failure for the remainder replace it |
 | `OrphanTimeTest` waits for the archive in its setup | No assertion has changed |
+| `KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge` has 150 credits, not 50 | Its earlier steps are a passing test now |
+| `SealThatTheCommittedEntriesContradictIsNotAdopted` waits until the followers know of the commit | Narrower. It had begun to fail on a real, older loss, which is [open](bugs/seal_recognized_without_hash.md) and has an expected failure |
 
 Three new expected failures compared a balance with 10. In one seed that read had got an error, which also differs from 10. They now first
 require another account's balance.
