@@ -90,6 +90,13 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
                                      TaskRunner& runner, OrphanStore& orphans) {
   Result<bool> result = catalog_.check_next_trailers();
   if (!result || *result) return result;
+  // Asking the peers again before each orphan would take the timeouts of an unreachable one.
+  if (adoption_end_ != Position()) {
+    if (const Result<bool> has_adopted =
+            adopt_orphan(orphans, std::min(adoption_end_, durable_position));
+        has_adopted && *has_adopted)
+      return true;
+  }
   Position from = std::max(catalog_.get_summary().first_position, backfill_end + 1);
   uint64_t lost_count = 0;
   std::vector<Gap> gaps;
@@ -101,7 +108,7 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
     Status repaired = repair_range(*missing, unavailable, end, orphans, runner);
     // A trim may pass a lost range, or one before a range that is given up, and delete its orphan.
     if (!repaired) {
-      const Result<bool> has_adopted = orphans.adopt_entries(missing->range.last);
+      const Result<bool> has_adopted = adopt_orphan(orphans, missing->range.last);
       if (!has_adopted) repaired = has_adopted.get_error();
       if (has_adopted && *has_adopted) repaired = {};
       if (has_adopted && !*has_adopted) absent_ranges.push_back(missing->range);
@@ -148,6 +155,12 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   return result;
 }
 
+Result<bool> HistoryRepair::adopt_orphan(OrphanStore& orphans, Position last_position) {
+  Result<bool> has_adopted = orphans.adopt_entries(last_position);
+  adoption_end_ = has_adopted && *has_adopted ? last_position : Position();
+  return has_adopted;
+}
+
 Status HistoryRepair::record_source_trim(ReplicaIndex source) {
   if (checker_ != nullptr) return {};
   return catalog_.set_deferred_trim(parse_trim_report(read_history_from_replica(
@@ -155,6 +168,7 @@ Status HistoryRepair::record_source_trim(ReplicaIndex source) {
 }
 
 void HistoryRepair::clear_gaps() {
+  adoption_end_ = {};
   lost_count_ = 0;
   const std::scoped_lock lock(gaps_mutex_);
   gaps_.clear();
@@ -320,7 +334,7 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   if (page.is_trimmed && !is_within_limit(options_, page.retention_bytes) &&
       (checker_ == nullptr || unavailable.first <= page.dropped_position) &&
       orphans.find_first_position() <= unavailable.last) {
-    CIDREL_ASSIGN_OR_RETURN(const bool has_adopted, orphans.adopt_entries(unavailable.last));
+    CIDREL_ASSIGN_OR_RETURN(const bool has_adopted, adopt_orphan(orphans, unavailable.last));
     if (has_adopted) return {};
     if (unavailable.last < missing.range.last) {
       return make_error("only the missing position {} can prove the orphans before it",
@@ -337,7 +351,7 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   }
   // A listing justifies no deletion of an orphan. Once adopted, its trim compares the objects.
   if (checker_ != nullptr) {
-    if (const Result<bool> has_adopted = orphans.adopt_entries(unavailable.last);
+    if (const Result<bool> has_adopted = adopt_orphan(orphans, unavailable.last);
         has_adopted && *has_adopted)
       return {};
   }

@@ -105,6 +105,8 @@ class HistoryRepair {
   // Whether `page` from `member` has entries that this replica may copy.
   bool has_proven_entries(ReplicaIndex member, const HistoryReadRequest& request,
                           const Result<HistoryPage>& page);
+  // Calls OrphanStore::adopt_entries(). After a success, the next step begins with that call.
+  Result<bool> adopt_orphan(OrphanStore& orphans, Position last_position);
   // For a position that the peers have trimmed, as their `report` says, under a lower limit than
   // this replica's. Returns another member's entries, or `report` up to the first position that one
   // has. With `awaits_members`, fails with ENODATA while a member may still supply the position.
@@ -140,6 +142,7 @@ class HistoryRepair {
   // The peers whose last read has timed out. set_live_peers() keeps those that remain silent.
   std::atomic<uint64_t> timed_out_mask_ = 0;
   std::atomic<uint64_t> lost_count_ = 0;
+  Position adoption_end_;  // Of the last adopt_orphan(), or 0 if that adopted nothing.
   const HistoryOptions options_;
   const HistorySource archive_source_;
   ArchiveChecker* const checker_;

@@ -357,6 +357,23 @@ TEST_F(SourceTrimTest, OrphansOfAnotherLogOnlyDelayTheReport) {
   EXPECT_TRUE(wait_until([&] { return reports_trim(); }));
 }
 
+TEST_F(SourceTrimTest, UnreachablePeerIsNotAskedAgainForEachOrphan) {
+  begin_transfer(/*discarded_log_id=*/0);
+  const auto orphan_count = std::ranges::count_if(
+      replicas[2].disk.list_files(), [](const auto& path) { return path.ends_with(".orphan"); });
+  ASSERT_GT(orphan_count, 20);
+  stop_replica(1);
+  int64_t timeout_count = 0;
+  servers.get_server(1).register_method(kHistoryReadMethod, [&](ByteView) -> Result<Bytes> {
+    ++timeout_count;
+    return Error{"the call has timed out", ETIMEDOUT};
+  });
+  finish_transfer();
+  ASSERT_TRUE(wait_for_repair(2));
+  EXPECT_LT(timeout_count, 4 * orphan_count);
+  stop_replica(2);
+}
+
 class MixedLimitTest : public LastCopyTest {
  protected:
   // Only replica 0 keeps all entries, and it is down when replica 2 starts without a limit.
