@@ -101,3 +101,31 @@ The runs of 9d8f5c3d [above](#with-and-without-the-disk) also had these, for 5 s
 |---|---|---|
 | `light` | 430; 397; 414 | 504; 414; 406 |
 | `large-payloads` | 1,098; 1,163; 1,098 | 1,294; 1,130; 1,098 |
+
+2a7d66f4 adds two checks for empty queues to `ProxyTable::flush`, and two branches to each iteration of `GenerationManager::poll`. Its ranges overlap those of 0.4.0 again, and
+no run had a violation. The CPU time of a whole series was 0.5% higher. [The manual](../docs/performance.md#with-a-leader-kill-against-release-040) has its leader kills.
+
+| Profile, p50 in us | 0.4.0 | 2a7d66f4 |
+|---|---|---|
+| `light` | 549; 479; 520 | 479; 504; 446 |
+| `large-payloads` | 1,262; 1,163; 1,327 | 1,098; 1,393; 1,294 |
+
+## Earlier leader kills
+
+`customer --fault kill-leader --duration 60` on 4b835e7d, alternating with 0.4.0, had no violation. A \* marks an invalid run.
+
+| Figure | 4b835e7d | 0.4.0 |
+|---|---|---|
+| Failed commands | 0; 0; 54,555 | 258,491\*; 0; 506,867\* |
+| p50, us | 1,982; 1,982; 1,884 | 2,196; 1,753; 2,392 |
+| Longest gap, ms | 53; 50; 130 | 149; 57; 103 |
+
+Commit b1432707 had alternated with 0.3.0:
+
+| Run | Figure | 0.4.0 | 0.3.0 |
+|---|---|---|---|
+| `disk`, `--fault kill-leader`, 60 s after 15 s | p50, ms | 2.1, 3.4\*, 5.8 | 2,449\*, 424\*, 2.3 |
+| | p99, ms | 54, failed, 106 | Failed in each |
+| | Longest gap, ms | 63, 194, 88 | 235, 695, 948 |
+| | View changes | 1, 2, 1 | 2, 4, 5 |
+| | Thousand `OVERLOADED` replies | 0, 754, 5 | 6,735, 1,507, 697 |
