@@ -110,8 +110,7 @@ Result<SegmentChecksums> record_untagged_segments(const StorageEnvironment& envi
                                                   const Manifest& manifest) {
   FileSystem& file_system = environment.file_system;
   const std::string& directory = environment.directory;
-  CIDREL_ASSIGN_OR_RETURN(const SegmentChecksums listed,
-                          read_untagged_segments(file_system, directory));
+  CIDREL_ASSIGN_OR_RETURN(SegmentChecksums listed, read_untagged_segments(file_system, directory));
   const std::string compared_path = join_path(directory, kComparedFileName);
   if (manifest.summary.position == Position() || manifest.branches.find_branch({1}).log_tag != 0 ||
       (listed && read_metadata_file(file_system, compared_path, kComparedFormat))) {

@@ -75,7 +75,7 @@ Status check_untagged_history(FileSystem& file_system, const std::string& checkp
                               Position first_position, const StateMachine& state_machine,
                               const KeyHasher& hasher) {
   const HashPoint anchor{manifest.summary.position, manifest.summary.request_hash};
-  const Status status =
+  Status status =
       check_untagged_range(file_system, checkpoint_directory, manifest, history,
                            {first_position, anchor.position}, anchor, state_machine, hasher);
   if (status || status.get_error().error_number != kForeignHistoryError) return status;
