@@ -36,8 +36,11 @@ void MembershipOperator::schedule_binary_upgrade() {
   world_.get_scheduler().schedule_after(400ms, [this] {
     // A binary may have been rolled back just before a seal committed.
     for (ReplicaHost& host : cluster_.get_replicas()) {
-      host.set_supported_versions(
-          combine_versions(host.get_supported_versions(), cluster_.get_membership().versions));
+      Versions versions = cluster_.get_membership().versions;
+      // A leader that commits such a seal exits before it publishes the membership.
+      if (!host.is_running() && !voter_sets_.empty())
+        versions = combine_versions(versions, voter_sets_.back().membership.versions);
+      host.set_supported_versions(combine_versions(host.get_supported_versions(), versions));
     }
     schedule_binary_upgrade();
   });
