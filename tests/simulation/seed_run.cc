@@ -285,8 +285,19 @@ void require_majority_progress(Cluster& cluster, Workload& workload, DiskOperato
   World& world = cluster.get_world();
   Random& random = world.get_random();
   std::vector<ReplicaHost*> voters = list_voters(cluster);
-  const uint32_t complete_count =
-      voters.size() - std::ranges::count_if(voters, &ReplicaHost::may_be_incomplete);
+  const auto count_complete_voters = [&]() -> uint32_t {
+    return voters.size() - std::ranges::count_if(voters, &ReplicaHost::may_be_incomplete);
+  };
+  const auto has_complete_majority = [&] {
+    return count_complete_voters() >= get_quorums(cluster).get_majority();
+  };
+  // After an accepted loss beside a history gap, a majority may still be fetching its history.
+  if (!has_complete_majority()) {
+    cluster.heal();
+    if (!cluster.require("a complete majority", world.limit_test_rate(has_complete_majority)))
+      return;
+  }
+  const uint32_t complete_count = count_complete_voters();
   const bool has_further_replica = !cluster.get_options().replica.protocol.trust_rebooted_disks &&
                                    std::ranges::any_of(voters, &ReplicaHost::is_rebooted) &&
                                    random.draw_chance(0.4);
