@@ -236,7 +236,7 @@ was a violation of safety.
 
 | Seeds | Failure | Cause | Outcome |
 |---|---|---|---|
-| 1646, 18374 | No commit, and no healthy replica names `confirm-disk` | A rebooted peer that received heartbeats but could not register counted as a further log | Fixed: only links in both directions count. 1646 then passed; 18374 has the same symptoms |
+| 1646, 18374 | No commit, and no healthy replica names `confirm-disk` | A rebooted peer that received heartbeats but could not register counted as a further log | Fixed: only links in both directions count. 1646 then passed; 18374 has the same symptoms, and was [not confirmed](#seeds-before-release-041) |
 | 3361, 14094, and 451 of 6541fbda | No commit for 20 s | Every reachable copy of a history entry is damaged. The transfer that the majority needs waits 4 s for each call to a partitioned peer, again and again | That cause was a wrong guess. The real one is [fixed](bugs/gap_voter_never_skipped_later_damage.md) |
 | 3710 | The proxies never find the voters | A removed founder was restarted without end at generation 0. A proxy that hears any replica of its own generation looks for no other | Open, with an expected failure. The simulated operator no longer restarts a removed member |
 | 4987 | The new epoch does not begin | The simulator's own. It waited for a history gap to count as lost while a replica was absent | It repeats no `accept-loss` from such a source |
@@ -387,3 +387,26 @@ merge was writing it, never reached the instants between two renames, and had no
 It does not see the log's own writes through io_uring, and a kill keeps the page cache. The simulator covers both. No step lost anything.
 Of two seeded bugs, the tests caught a start that refuses a manifest older than its copy. They passed with a `bounds` file that is overwritten
 in place.
+
+## Seeds before release 0.4.1
+
+Of the seeds from 3,000,000 on, 6,560 ran on six successive builds from 302f287d to 30e17280, and four failed. The goal of 100,000 was not
+reached: a seed takes 1.5 CPU-seconds, and the machine was saturated.
+
+These builds used clang. A seed's schedule depends on the compiler as well as on the code: with clang, five seeds that failed on cd7ae363
+pass on that commit. So an old seed that passes proves nothing about its fix, and the scenario of each fix is the evidence.
+Seeds 451, 3710, 7809, 9318, 13921, 18374, 98969, 200715, 201675, 207067, 208732, 319102, 2000045, 2000106, 2000427 and 2000694
+all pass on 302f287d. Seeds 7809 and 9318 were never diagnosed.
+
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 3001464 | No commit for 20 s | Simulated calls ignored a cancellation, and each round of a transfer waited for a cut-off peer | [Both changed](bugs/transfer_waits_for_a_timeout_at_each_gap.md) |
+| 3002360 | A replica exits as no member, as in 2000045 on an earlier build | The simulator's own. After a renewal, an emptied disk published an abandoned generation, which then counted as the newest | The resumed voters' membership justifies that exit too |
+| 3004060 | A voter is unconfirmed without a reboot | The simulator's own. The process restarted before its first durable record, and a high-water mark of 0 counts as a reboot, which is safe | The check knows that case |
+| 3005827 | The run does not end | The simulator's own. After an accepted loss beside a gap, three of five voters were still fetching their history, and it drew a complete majority in an endless loop | It first waits for one |
+| 1260 on ffcb47b3, found apart from these runs | No commit for 20 s | The simulator's own, as in seed 200715. The only leader committed a seal that its binary did not support, and exited before it published the membership | The operator upgrades a stopped binary to the proposed versions |
+
+Each of these five passes on the build where it failed, once its fix is applied. None violated safety.
+
+`QueuesInTheReplicasEndAfterThePeak` and `FollowerWithALossyLinkStaysCurrent`, which had failed with other seeds than their own, each passed
+the seeds 1 to 200.

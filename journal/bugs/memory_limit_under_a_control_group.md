@@ -14,4 +14,13 @@ A review noted that no process had run under one. Each replica was put in its ow
 | The same, with its data on a tmpfs of 8 GiB | 512 | One replica |
 
 A tmpfs charges its files to the writer's group, so in the last row the log itself used up the limit. Such a data
-directory survives no reboot either, and nothing was changed for it.
+directory survives no reboot either.
+
+## Files on a tmpfs (open)
+
+- **Cause:** The replica sees that its memory is exhausted, but a follower stores whatever the majority commits, until a write gets `ENOSPC`.
+  A tmpfs that is larger than the limit never returns that.
+- **Tried:** `get_space()` reported a tmpfs as no larger than the memory left in the control groups. The write-ahead log asks before each
+  segment, so a history of references stayed within 512 MiB while 2 GiB were written. A history of copies asks nothing, and passed the limit
+  as before. The attempt was undone: a whole fix must fail every write of a file as a quota would.
+- **Test:** The expected failure `test_files_on_a_tmpfs_stay_within_the_memory_limit`. It and the attempt used a mock of the group's files.

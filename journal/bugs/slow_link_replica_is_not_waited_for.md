@@ -9,4 +9,7 @@
 - **Tried without success:** A stall bound of 4 s. The limit then started, but the lag still grew from 239 to 295 MB in
   25 s. Probably a rate from 4 s of such bursts is often below the minimum of 4 MB/s.
 - **Outcome:** [The limit is gone](../catch-up.md). A replica whose link is slower than the compressed log stays behind.
-- **Test:** `LaggingReplicaScenario.ReplicaThatAdvancesInBurstsCatchesUpInEach`.
+- **A later attempt:** The leader's throttle followed its slowest live follower, with a window of 256 KiB and a floor of 125 KB/s. The
+  replica with the slow disk still was not ready after 5 s, and eight other scenarios lost their rate. Beside one stalled follower, 123
+  entries committed in place of 1,374. It was undone.
+- **Tests:** `ReplicaThatAdvancesInBurstsCatchesUpInEach`, and the expected failure `KnownIssueReplicaSlowerThanTheLoadStaysBehind`.

@@ -1,12 +1,15 @@
 """A replica stays within its memory limit, whatever its caches and buffers could hold."""
 
+import os
 import re
+import shutil
 from pathlib import Path
 
 import pytest
 
 from harness import BINARY, run_command, wait_until
 from resp_client import RespClient
+from test_known_deployment_issues import KnownIssue
 
 LIMIT_BYTES = 512 << 20
 PAYLOAD = bytes(65536)
@@ -54,6 +57,49 @@ def test_absent_follower_causes_neither_excess_memory_nor_refusals(create_cluste
     for name in cluster.list_node_names("replicas"):
         assert read_peak_resident_bytes(cluster.get_pid(name)) < LIMIT_BYTES, name
         assert "space_exhausted" not in cluster.read_log(name)
+
+
+def charge_files_to_group(tmpfs_directory, group_directory):
+    """Does for a mock what the kernel does, but raises KnownIssue in place of a kill."""
+    file_bytes = shutil.disk_usage(tmpfs_directory).used
+    if file_bytes > LIMIT_BYTES:
+        raise KnownIssue(f"{tmpfs_directory} has {file_bytes} bytes, over {LIMIT_BYTES}")
+    for name, label in (("memory.stat", "shmem"), ("memory/memory.stat", "total_shmem")):
+        (group_directory / "next").write_text(f"{label} {file_bytes}\n")
+        (group_directory / "next").replace(group_directory / name)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="only ENOSPC stops a follower's files")
+def test_files_on_a_tmpfs_stay_within_the_memory_limit(start_cluster, tmp_path):
+    group_directory = tmp_path / "control-group"
+    group_directory.mkdir()
+    wrapper = mock_control_group(group_directory)
+    cluster = start_cluster("--replicas", 3, "--proxies", 1, "--set", "log.always_compress=true",
+                            "--set", "proxy.request_timeout_ms=60000")
+    follower = cluster.list_followers()[0]
+    data_directory = cluster.get_data_directory(follower)
+    cluster.stop_node(follower)
+    mount = run_command("mount", "-t", "tmpfs", "-o", "size=2g", "tmpfs", data_directory,
+                        check=False)
+    if mount.returncode != 0:
+        pytest.skip(f"cannot mount a tmpfs: {mount.stderr.strip()}")
+    try:
+        cluster.command = (*wrapper, BINARY)
+        cluster.start_node(follower)
+        cluster.command = (BINARY,)
+        cluster.wait_until_ready()
+        pipeline = cluster.connect_client().pipeline(transaction=False)
+        for first in range(0, 2 * LIMIT_BYTES // len(PAYLOAD), 64):
+            for number in range(first, first + 64):
+                pipeline.execute_command("LOG.APPEND", f"entry-{number}", os.urandom(len(PAYLOAD)))
+            pipeline.execute(raise_on_error=False)
+            charge_files_to_group(data_directory, group_directory)
+        cluster.wait_until_ready()
+        charge_files_to_group(data_directory, group_directory)
+    finally:
+        cluster.kill_nodes(follower)
+        run_command("umount", "--lazy", data_directory)
 
 
 @pytest.mark.release_only
