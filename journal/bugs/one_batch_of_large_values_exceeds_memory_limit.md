@@ -22,7 +22,8 @@ again have no bound.
 
 **Third fix.** Values below 1 KiB did not count. A tester model's pipeline of writes with 384 values of 1,000 bytes each took 1,225 MiB under a limit of
 1,024. They now count if one write's net change of them is 16 KiB or more, so a write with smaller logs compares nothing. After 8 KiB of a write's
-mutations, a `put` of an unchanged value is dropped. Small auxiliary, ordered and pinned values and the keys still do not count.
+mutations, a `put` of an unchanged value is dropped. Small auxiliary, ordered and pinned values and the keys still do not count, which keeps the ledger's
+mass expiries as they are; `KnownIssueEntryThatChangesManyAuxiliaryValuesHoldsCopiesOfAll` shows that.
 `EntryThatChangesManySmallValuesDefersItsLaterWrites` and `UnchangedSmallValuesTakeLittleMemory` fail without it. The tester's script was not rerun.
 
 **Cost.** A pipeline of such writes takes a commit for each 8 MiB. One write is never split, so its own mutations have no bound.

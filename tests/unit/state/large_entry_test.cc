@@ -35,13 +35,16 @@ class BitmapStore final : public StateMachine {
     }
     for (int part = 0; part < small_value_count; ++part)
       state.put(fmt::format("{}/{}", key, part), Bytes(1000, 'x'));
-    if (small_value_count == 0) state.put(key, value);
+    for (int part = 0; part < auxiliary_value_count; ++part)
+      state.set_auxiliary(fmt::format("{}/{}", key, part), Bytes(1000, 'x'));
+    if (small_value_count + auxiliary_value_count == 0) state.put(key, value);
     reply.add_status(kStatusOk);
   }
   void apply_read(const ParsedCommand&, StateReader&, ReplyWriter&) const override {}
 
   bool has_redundant_mutations = false;
-  int small_value_count = 0;  // If not 0, a write stores these instead of its large value.
+  int small_value_count = 0;      // If not 0, a write stores these instead of its large value.
+  int auxiliary_value_count = 0;  // Likewise.
 
  private:
   uint64_t key_count_;
@@ -141,6 +144,15 @@ TEST(LargeEntryTest, EntryThatChangesManySmallValuesDefersItsLaterWrites) {
   const Lines replies = execute_pipeline(state, 0, 100, {.has_exact_since = true});
   EXPECT_LT(state.executor.get_speculative_bytes(), 10U << 20);
   EXPECT_EQ(execute_pipeline(redundant_state, 0, 100, {.has_exact_since = true}), replies);
+}
+
+// See journal/bugs/one_batch_of_large_values_exceeds_memory_limit.md.
+TEST(LargeEntryTest, KnownIssueEntryThatChangesManyAuxiliaryValuesHoldsCopiesOfAll) {
+  BitmapExecutor state(100);
+  state.store.auxiliary_value_count = 128;
+  execute_pipeline(state, 0, 100, {.has_exact_since = true});
+  const uint64_t speculative_bytes = state.executor.get_speculative_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(speculative_bytes, 10U << 20), "speculative_bytes");
 }
 
 TEST(LargeEntryTest, UnchangedSmallValuesTakeLittleMemory) {
