@@ -5,4 +5,6 @@
   clock, so it would confirm it in the name of all. On a host without a proxy, nothing expired.
 - **Cause:** The tool connected to the address on which a proxy listens.
 - **Fix:** For a wildcard, it and `bench` use the host of the proxy's `address`.
+- **Regression:** A tester (a model) had `0.0.0.0` beside an IPv6 `address`, where that host does not listen. The file then names no usable host, so the
+  tool reaches only its own, as before; pass `--address` there. `test_ipv4_wildcard_of_an_ipv6_node_is_reached_on_its_own_host` fails without that.
 - **Test:** `test_local_proxy_does_not_answer_for_the_wildcard_of_another_host`, which fails without the fix.

@@ -45,7 +45,14 @@ Result<Bytes> encode_handshake_command(const ClientOptions& options) {
 
 Result<std::string> find_reachable_address(const NodeConfig& proxy) {
   CIDREL_ASSIGN_OR_RETURN(const HostPort client, parse_host_port(proxy.client_address));
-  if (client.host != "0.0.0.0" && client.host != "::") return proxy.client_address;
+  const bool is_wildcard = client.host.find_first_not_of("0.:") == std::string::npos;
+  if (!is_wildcard) return proxy.client_address;
+  // An IPv4 wildcard does not listen at an IPv6 address, so only its own host is known to reach it.
+  if (const Result<SocketAddress> resolved = SocketAddress::resolve(proxy.address);
+      resolved && resolved->get_family() == AF_INET6 &&
+      client.host.find(':') == std::string::npos) {
+    return proxy.client_address;
+  }
   CIDREL_ASSIGN_OR_RETURN(const HostPort node, parse_host_port(proxy.address));
   return format_host_port({node.host, client.port});
 }

@@ -187,13 +187,22 @@ def test_proxy_of_another_cluster_than_the_configured_one_is_refused(cluster, tm
     assert is_open(client, "due")
 
 
-def test_local_proxy_does_not_answer_for_the_wildcard_of_another_host(cluster, tmp_path):
+def run_with_wildcard(cluster, config_path, wildcard, node_host):
     port = cluster.get_client_port()
-    config_path = tmp_path / "remote.toml"
     config_path.write_text(cluster.config_path.read_text().replace(
-        f'"127.0.0.1:{port}"', f'"0.0.0.0:{port}"').replace("127.0.0.1", "127.0.0.2"))
-    result = run_command(BINARY, "expire-holds", "--once", "--config", config_path, check=False)
-    assert result.returncode == 1 and f"127.0.0.2:{port}" in result.stderr
+        f'"127.0.0.1:{port}"', f'"{wildcard}:{port}"').replace("127.0.0.1", node_host))
+    return run_command(BINARY, "expire-holds", "--once", "--config", config_path, check=False)
+
+
+@pytest.mark.parametrize("wildcard", ["0.0.0.0", "[::]", "[::0]"])
+def test_local_proxy_does_not_answer_for_the_wildcard_of_another_host(cluster, tmp_path, wildcard):
+    result = run_with_wildcard(cluster, tmp_path / "remote.toml", wildcard, "127.0.0.2")
+    assert result.returncode == 1 and f"127.0.0.2:{cluster.get_client_port()}" in result.stderr
+
+
+def test_ipv4_wildcard_of_an_ipv6_node_is_reached_on_its_own_host(cluster, tmp_path):
+    result = run_with_wildcard(cluster, tmp_path / "ipv6.toml", "0.0.0.0", "[::1]")
+    assert result.returncode == 0, result.stderr
 
 
 def test_start_during_an_outage_waits_for_the_proxy(cluster):
