@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -209,9 +210,16 @@ def test_members_find_nodes_whose_files_list_no_running_member(start_cluster):
     shutil.rmtree(cluster.get_data_directory("replica-5"))
     with omit_tables(cluster, list_names(3, 4)):
         cluster.start_node("replica-5")
+        # Each discovery reads the file again, so the proxy needs a copy without any member.
+        old_path = cluster.config_path.with_name("old.toml")
         with omit_tables(cluster, ["replica-5"]):
-            cluster.start_node("proxy-0")
-        cluster.wait_until_ready("proxy-0", "replica-5")
+            shutil.copy(cluster.config_path, old_path)
+        with subprocess.Popen([*cluster.command, "proxy", "--config", old_path, "--name",
+                               "proxy-0"]) as proxy:
+            try:
+                cluster.wait_until_ready("proxy-0", "replica-5")
+            finally:
+                proxy.kill()
 
 
 def test_emptied_founders_learn_of_their_standby(start_cluster):

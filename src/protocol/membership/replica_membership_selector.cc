@@ -296,16 +296,20 @@ void ReplicaMembershipSelector::review_announced_successor(const LocalMember& ow
                                                            Reports reports) {
   if (!announced_successor_) return;
   auto& [successor, answered_members, discovery_count] = *announced_successor_;
-  // An answer of release 0.4.0 names nobody. Nor does that of a stalled peer, so it ends no
-  // suspension.
-  const bool has_unnamed_answer =
-      discovery_count < kSilentDiscoveryCount && std::ranges::any_of(reports, lacks_reported_log);
+  // Release 0.4.0 and a stalled replica name nobody, so their answers count only in this discovery.
+  size_t answer_count = 0;
   for (const MembershipReport& report : reports) {
-    if (own.membership.find_member(report.log.name)) answered_members.insert(report.log.name);
+    if (own.membership.find_member(report.log.name)) {
+      answered_members.insert(report.log.name);
+      ++answer_count;
+    } else if (lacks_reported_log(report) && report.membership.epoch <= own.membership.epoch) {
+      ++answer_count;
+    }
   }
   discovery_count = std::min(discovery_count + 1, kSilentDiscoveryCount);
-  if (has_unnamed_answer || !replaces_own_log(own, successor) ||
-      answered_members.size() + kMinAcceptorCount > own.membership.list_members().size()) {
+  if (!replaces_own_log(own, successor) ||
+      std::max(answer_count, answered_members.size()) + kMinAcceptorCount >
+          own.membership.list_members().size()) {
     announced_successor_.reset();
   }
 }

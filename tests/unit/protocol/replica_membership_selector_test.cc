@@ -183,10 +183,16 @@ TEST_F(AnnouncedSuccessorTest, CloneInheritsTheTakeoverThatBeganTheOwnEpoch) {
   EXPECT_EQ(selector_.find_announced_successor(own), nullptr);
 }
 
-TEST_F(AnnouncedSuccessorTest, AnswerOfAStalledPeerEndsNoSuspension) {
-  selector_.restore_announced_successor(announced_);
-  EXPECT_EQ(evaluate_discovery({make_own_report(), {membership_}}), std::nullopt);
+TEST_F(AnnouncedSuccessorTest, UnnamedAnswerCountsAsOneMember) {
+  for (Member& voter : announced_.voters) voter.name += "-new";
+  selector_.record_announcement(describe_member(), announced_, membership_.list_members());
+  // A stalled peer neither prevents nor ends the suspension.
+  for (int count = 0; count < 3; ++count)
+    EXPECT_EQ(evaluate_discovery({make_own_report(), {membership_}}), std::nullopt);
   EXPECT_NE(selector_.find_announced_successor(describe_member()), nullptr);
+  // Members of release 0.4.0 end it.
+  EXPECT_EQ(evaluate_discovery({make_own_report(), {membership_}, {membership_}}), std::nullopt);
+  EXPECT_EQ(selector_.find_announced_successor(describe_member()), nullptr);
 }
 
 TEST_F(ReplicaMembershipSelectorTest, LoneAcceptorDiscardsOnlyEntriesOfTheServingLog) {
@@ -275,6 +281,7 @@ TEST_F(ReplicaMembershipSelectorTest, StartingProxyDiscoversBeforeItFollowsAnAnn
   original.log.view = make_first_view(0, 2);
   original.log.has_served_recently = true;
   EXPECT_FALSE(selector.handle_announcement(renewal));
+  EXPECT_FALSE(selector.handle_announcement({.membership = membership_, .is_unsolicited = true}));
   selector.handle_discovery({renewal, original});
   EXPECT_EQ(membership.get_generation(), 2);
   EXPECT_TRUE(replaced_ids.empty());
