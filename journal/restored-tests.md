@@ -105,6 +105,8 @@ A model that had written none of them read these.
 | `OrphanTimeTest` waits for the archive in its setup | No assertion has changed |
 | `KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge` has 150 credits, not 50 | Its earlier steps are a passing test now |
 | `SealThatTheCommittedEntriesContradictIsNotAdopted` waits until the followers know of the commit | Narrower. It had begun to fail on a real, older loss, which is [open](bugs/seal_recognized_without_hash.md) and has an expected failure |
+| The simulated operator upgrades a stopped binary to a proposed version, and a seed waits for a complete majority | No checker is relaxed. That wait replaces an endless loop, and is required to end |
+| `test_members_find_nodes_whose_files_list_no_running_member` gives the proxy its own file | Stricter: it had passed without the members' offers |
 
 Three new expected failures compared a balance with 10. In one seed that read had got an error, which also differs from 10. They now first
 require another account's balance.
@@ -120,6 +122,7 @@ Each had failed while the host stole much of the CPU, or two suites shared one d
 | `failover-pause` under TSan, with 192 errors | A proxy refuses commands after 1 s without a quorum. The host stole 21 cores, the failover took 0.93 s, and two proxies waited up to 1 s for a core. They share one scheduling group with the load generator | The three failover profiles assert a duration, so they have the mark `exclusive` now |
 | `test_promises_hold_during_faults`, seed 2, twice in the same 80 s | Starts of damaged replicas took 15 and 58 s on the shared disk. One then had a current log, and executed it from index 0. That pauses while too many checkpoints are pending, which is the likely cause of its lag; no metric was kept | None. It passed 11 runs under load |
 | The window test of `test_restore_damage.py` | Its 60 s include about 400 commits in sequence, so it fails once a commit takes 150 ms. That replica had needed 13 s to start | None. The wait took 9 s at a load average of 300, and 20 runs passed |
+| `test_three_readers_download_at_most_twice_what_they_read`, once under TSan | Its setup got `TIMEOUT` after 1.4 s without a quorum, during view changes at a load average over 100. Every setup that does not retry is exposed alike | None. A retry could reorder its positions, and a longer timeout would change the prefetch that it measures |
 
 A second model read both changes, and found the assertions, limits and workloads unchanged.
 
