@@ -374,6 +374,22 @@ TEST_F(SourceTrimTest, UnreachablePeerIsNotAskedAgainForEachOrphan) {
   stop_replica(2);
 }
 
+// Its archive has the peers' path, on its own disk. A mount that has failed looks the same.
+TEST_F(LastCopyTest, KnownIssueReplacementWithAPrivateArchiveDirectoryIsReady) {
+  options.retention_bytes = kLimitBytes;
+  for (const ReplicaIndex index : {0U, 1U})
+    ASSERT_TRUE(open_replica(index) && archive_through(index, 2000) && wait_for_trim(index, 1000));
+  run_for(200ms);  // The trims end.
+  archive_store = create_directory_store(replicas[2].disk, "/archive", "any");
+  ASSERT_TRUE(open_without_history(2, 2000));
+  run_for(500ms);
+  ASSERT_FALSE(get_source(2)({Position{1}, 1}));
+  // Equal counts make a replica ready.
+  const History& history = *replicas[2].history;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(history.get_lost_count(), history.get_missing_count()),
+                          "get_lost_count");
+}
+
 class MixedLimitTest : public LastCopyTest {
  protected:
   // Only replica 0 keeps all entries, and it is down when replica 2 starts without a limit.
