@@ -133,8 +133,9 @@ def test_final_reuse_of_an_expired_lost_id_is_not_dropped_silently(start_cluster
     reply, = run_commands(source, [("LEDGER.DEBIT", credits[8][1], "account", 5)])
     assert reply == [41, b"ok", 15, 0]
     source.stop()
-    # The run has a small prefix block, and then one record block.
-    path, = source.get_data_directory("replica-0").glob("checkpoint/dedup-*")
+    # The oldest run has the credits: a small prefix block, and then one record block.
+    path = min(source.get_data_directory("replica-0").glob("checkpoint/dedup-*"),
+               key=lambda run: run.stat().st_mtime_ns)
     flip_bit(path, path.stat().st_size // 2)
     if not has_hashes:
         delete_files(source, "execution-hashes-*")

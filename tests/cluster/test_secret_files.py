@@ -156,8 +156,10 @@ def test_config_check_of_a_replica(tmp_path, second_host, old_text, new_text, ex
     assert result.returncode == (1 if expected_error else 0) and expected_error in result.stderr
 
 
-@pytest.mark.parametrize("line", ['archive_dir = "URL"', 'archive_s3_url = ["URL"]'])
-def test_reload_does_not_quote_the_password_of_a_misplaced_url(start_cluster, line):
+@pytest.mark.parametrize("line, expected_text", [
+    ('archive_dir = "URL"', "log.archive_dir: must be the path of a directory"),
+    ('archive_s3_url = ["URL"]', "@127.0.0.1:1/bucket")])
+def test_reload_does_not_quote_the_password_of_a_misplaced_url(start_cluster, line, expected_text):
     cluster = start_cluster("--replicas", 1, "--proxies", 1)
     config_text = cluster.config_path.read_text()
     cluster.config_path.write_text(
@@ -165,7 +167,7 @@ def test_reload_does_not_quote_the_password_of_a_misplaced_url(start_cluster, li
     result = cluster.run_with_config("reload", check=False)
     cluster.config_path.write_text(config_text)
     output = result.stdout + result.stderr + cluster.read_log("replica-0")
-    assert "@127.0.0.1:1/bucket" in output and "hidden" not in output
+    assert expected_text in output and "hidden" not in output
 
 
 def test_unwritable_output_is_a_failure(tmp_path):
