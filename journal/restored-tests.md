@@ -123,8 +123,11 @@ Each had failed while the host stole much of the CPU, or two suites shared one d
 | `test_promises_hold_during_faults`, seed 2, twice in the same 80 s | Starts of damaged replicas took 15 and 58 s on the shared disk. One then had a current log, and executed it from index 0. That pauses while too many checkpoints are pending, which is the likely cause of its lag; no metric was kept | None. It passed 11 runs under load |
 | The window test of `test_restore_damage.py` | Its 60 s include about 400 commits in sequence, so it fails once a commit takes 150 ms. That replica had needed 13 s to start | None. The wait took 9 s at a load average of 300, and 20 runs passed |
 | `test_three_readers_download_at_most_twice_what_they_read`, once under TSan | Its setup got `TIMEOUT` after 1.4 s without a quorum, during view changes at a load average over 100. Every setup that does not retry is exposed alike | None. A retry could reorder its positions, and a longer timeout would change the prefetch that it measures |
+| `test_restore_ends_before_a_write_that_the_follower_has_missed`, once | Its cut-off follower must store a later batch before its leader timeout. A delay of 2 s after the partition gave the same failure | The setup has a leader timeout of 60 s, and passes with that delay. The assertions are unchanged |
+| `test_final_reuse_of_an_expired_lost_id_is_not_dropped_silently`, once | It assumed one run of request IDs, and found several. Why is not established | It damages the oldest run. The assertions are unchanged. That case was not reproduced |
+| `test_reload_does_not_quote_the_password_of_a_misplaced_url`, always | A URL in `log.archive_dir` now has its own error, which quotes no value | That case expects the new error, and still no password |
 
-A second model read both changes, and found the assertions, limits and workloads unchanged.
+A second model read the first two changes, and found the assertions, limits and workloads unchanged.
 
 The random seeds still have no former voters that renew beside serving ones. The host was too busy to sweep such a fault over enough seeds.
 

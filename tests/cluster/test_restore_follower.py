@@ -10,7 +10,9 @@ pytestmark = pytest.mark.release_only
 
 def start_source(start_cluster):
     """Returns a cluster, and a follower that receives only the batches of proxy-1."""
-    source = start_cluster("--proxies", 2, "--enable-faults", "--set", "ordering=deadline")
+    # After its leader timeout, the follower would get no further batch into its log.
+    source = start_cluster("--proxies", 2, "--enable-faults", "--set", "ordering=deadline",
+                           "--set", "protocol.leader_timeout_ms=60000")
     send_credits(source, 1, 10)
     follower = source.list_followers()[0]
     wait_until(lambda: source.get_node_status(follower)["commit_position"] == 10)
