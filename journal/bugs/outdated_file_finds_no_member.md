@@ -9,6 +9,7 @@
   and to the proxies that this process has heard in the last 10 minutes. Only a node that no member has agreed with
   accepts it.
 - **Cost:** One call to each silent node in 2 s. A proxy that was down for longer still needs a current file.
-- **Test:** `test_members_find_nodes_whose_files_list_no_running_member`. It fails with release 0.4.0.
+- **Test:** `test_members_find_a_replica_whose_file_lists_no_running_member`.
+- **Open:** The offers to proxies [never worked](proxy_rejects_member_offers.md).
 - **Rejected:** Offers to every proxy of the file. A test clone with the original's tables could capture a proxy that
   starts during an outage.

@@ -1,9 +1,13 @@
-# A restarted proxy rejected the members' offers
+# A restarted proxy rejects the members' offers (open)
 
 - **Found by:** an independent tester (a model), on real processes.
 - **Symptom:** A proxy that restarted with its file from before a move stayed down, and logged `connection_rejected` for each offer.
 - **Cause:** `MembershipPusher` called it with the cluster key, which a proxy cannot verify. The test passed because it restored the file too early,
   and a discovery read that.
-- **Fix:** Offers to a proxy use the proxy key. An offer names no log, so a proxy ignores it until its first discovery has ended, as it does
-  [a renewal](starting_proxy_follows_stale_renewal.md).
-- **Test:** `test_members_find_nodes_whose_files_list_no_running_member` now gives the proxy a file of its own, and failed without the fix.
+- **Failed fix:** c7f48c32 sent the offers under the proxy key. The next independent tester (a model) lost an acknowledged write with it, in 2 of 2 runs. After a
+  takeover, a proxy restarted with a file that listed only the standby, which missed its first discovery. The cut-off old voters offered their list, and
+  the proxy adopted it within 35 ms, read a stale balance and acknowledged a credit in the replaced log.
+- **Why it is undone:** An offer names no log, and a new proxy knows none. Deleting the old voters from a proxy's file must fence them, and the
+  old bug is only an outage, which the new tables end.
+- **Not tried:** Taking an offer only if each table of the proxy's file is a voter or a removed member of the offered list.
+- **Test:** `test_members_find_a_proxy_whose_file_lists_no_running_member` is an expected failure.

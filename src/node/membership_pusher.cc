@@ -46,19 +46,13 @@ void MembershipPusher::push_membership(MonotonicTime now) {
        packet_size = transport_.get_probed_size()] {
         RpcClient client(key_ring);
         client.limit_packet_size(packet_size);
-        // A proxy can verify only the proxy secret.
-        RpcClient proxy_client(key_ring.derive_proxy_ring());
-        proxy_client.limit_packet_size(packet_size);
         std::vector<std::jthread> threads;
         threads.reserve(receivers.size());
         for (const AgreementGate::SilentNode& node : receivers) {
           threads.emplace_back([&] {
-            const bool is_proxy =
-                node.name != kRemovedReceiverName && !membership.find_member(node.name);
-            std::ignore = (is_proxy ? proxy_client : client)
-                              .call(node.address, kOfferMembershipMethod,
-                                    encode_values(node.name) + encode_membership(membership),
-                                    kDiscoveryTimeout);
+            std::ignore = client.call(node.address, kOfferMembershipMethod,
+                                      encode_values(node.name) + encode_membership(membership),
+                                      kDiscoveryTimeout);
           });
         }
       },

@@ -200,26 +200,46 @@ def test_member_that_is_added_again_may_first_hear_from_an_outdated_one(start_cl
     cluster.wait_until_ready()
 
 
-def test_members_find_nodes_whose_files_list_no_running_member(start_cluster):
+def start_moved_cluster(start_cluster):
     cluster = start_with_learners(start_cluster, 3)
     set_voters(cluster, 3, 4, 5)
     remove_members(cluster, list_names(0, 1, 2))
     cluster.connect_client().execute_command("LOG.TAIL")
-    cluster.stop_node("proxy-0")
+    return cluster
+
+
+def test_members_find_a_replica_whose_file_lists_no_running_member(start_cluster):
+    cluster = start_moved_cluster(start_cluster)
     cluster.stop_node("replica-5")
     shutil.rmtree(cluster.get_data_directory("replica-5"))
     with omit_tables(cluster, list_names(3, 4)):
         cluster.start_node("replica-5")
-        # Each discovery reads the file again, so the proxy needs a copy without any member.
-        old_path = cluster.config_path.with_name("old.toml")
-        with omit_tables(cluster, ["replica-5"]):
-            shutil.copy(cluster.config_path, old_path)
-        with subprocess.Popen([*cluster.command, "proxy", "--config", old_path, "--name",
-                               "proxy-0"]) as proxy:
-            try:
-                cluster.wait_until_ready("proxy-0", "replica-5")
-            finally:
-                proxy.kill()
+        cluster.wait_until_ready("replica-5")
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a proxy cannot verify an offer")
+def test_members_find_a_proxy_whose_file_lists_no_running_member(start_cluster, tmp_path):
+    cluster = start_moved_cluster(start_cluster)
+    cluster.stop_node("proxy-0")
+    # Each discovery reads the file again, so the proxy needs a copy without any member.
+    old_path = cluster.config_path.with_name("old.toml")
+    with omit_tables(cluster, list_names(3, 4, 5)):
+        shutil.copy(cluster.config_path, old_path)
+    log_path = tmp_path / "old-proxy.log"
+
+    def is_ready():
+        return cluster.get_status()["proxy-0"].get("ready")
+
+    with log_path.open("w") as log_file, subprocess.Popen(
+            [*cluster.command, "proxy", "--config", old_path, "--name", "proxy-0"],
+            stderr=log_file) as proxy:
+        try:
+            wait_until(lambda: is_ready() or "connection_rejected" in log_path.read_text())
+            if not is_ready():
+                raise KnownIssue("proxy-0 has rejected the members' offer, and is not ready")
+        finally:
+            proxy.kill()
 
 
 def test_emptied_founders_learn_of_their_standby(start_cluster):

@@ -50,10 +50,8 @@ void ProxyMembershipSelector::record_log(const ReportedLog& log) {
 bool ProxyMembershipSelector::handle_announcement(const MembershipReport& report) {
   update_log_id();
   if (!continues_log(report)) return can_exchange_messages(report.membership, membership_);
-  // Only a discovery shows whether the log that it has renewed still serves, further ahead. An
-  // offer names no log.
-  const bool is_offer = report.is_unsolicited && lacks_reported_log(report);
-  if (!has_discovered_ && (report.log.lineage.is_renewed || is_offer)) return false;
+  // Only a discovery shows whether the log that it has renewed still serves, further ahead.
+  if (!has_discovered_ && report.log.lineage.is_renewed) return false;
   record_log(report.log);
   adopt_membership_(report.membership);
   return true;

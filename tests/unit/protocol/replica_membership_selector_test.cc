@@ -281,7 +281,6 @@ TEST_F(ReplicaMembershipSelectorTest, StartingProxyDiscoversBeforeItFollowsAnAnn
   original.log.view = make_first_view(0, 2);
   original.log.has_served_recently = true;
   EXPECT_FALSE(selector.handle_announcement(renewal));
-  EXPECT_FALSE(selector.handle_announcement({.membership = membership_, .is_unsolicited = true}));
   selector.handle_discovery({renewal, original});
   EXPECT_EQ(membership.get_generation(), 2);
   EXPECT_TRUE(replaced_ids.empty());
