@@ -7,7 +7,6 @@ Every command is checked in the log, and retried. Most retries read the disk on 
 takes minutes, so CIDREL_RETRY_STRIDE=N retries only every N-th burst.
 """
 
-import concurrent.futures
 import contextlib
 import datetime
 import json
@@ -83,7 +82,6 @@ class Scenario:
     def __init__(self, cluster, exit_stack, ordering, *options):
         self.cluster = cluster
         self.exit_stack = exit_stack
-        self.executor = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor(5))
         self.clients = []
         self.replies = []
         settings = {
@@ -120,11 +118,8 @@ class Scenario:
             self.clients.append(self.connect_client(burst_index % LOAD_PROXY_COUNT))
             self.clients[-1].send_bytes(encode_burst(burst_index))
             if burst_index % BURSTS_PER_STEP == 0:
-                # In sequence, the stalls of five event loops would add up.
-                list(self.executor.map(self.wait_for_room, [LEADER, *FOLLOWERS]))
-
-    def wait_for_room(self, name):
-        wait_until(lambda: self.has_room_for_step(name))
+                for name in [LEADER, *FOLLOWERS]:
+                    wait_until(lambda: self.has_room_for_step(name))
 
     def has_room_for_step(self, name):
         """Five replicas share one disk, and a batch that outruns a follower's disk gets no vote.
