@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxBufferedBytes = size_t{8} << 20;
 // The largest chunk, which a page includes whole or not at all.
 constexpr size_t kChunkBytes = size_t{256} << 10;
+// A search for a record reads less than this.
+constexpr size_t kMaxDroppedBytes = size_t{1} << 20;
 
 }  // namespace
 
@@ -36,6 +38,16 @@ bool PageBuilder::can_skip_to_first_chunk() const {
   return page_ && !is_finished_ && last_sequence_ < first_chunk_sequence_ &&
          payload_bytes_.size() - first_chunk_end_offset_ + page_->entries.size() >
              max_bytes_ + kChunkBytes;
+}
+
+bool PageBuilder::can_skip_to_next_payload() const {
+  return !page_ && !is_finished_ && dropped_bytes_ > kMaxDroppedBytes &&
+         last_sequence_ < needed_sequences_.back();
+}
+
+WalSequence PageBuilder::skip_to_next_payload() {
+  dropped_bytes_ = 0;
+  return *std::ranges::upper_bound(needed_sequences_, last_sequence_);
 }
 
 void PageBuilder::handle_record(WalSequence sequence, ByteView record) {
@@ -74,8 +86,10 @@ void PageBuilder::add_page(const LogRange& range, ByteView frame) {
 void PageBuilder::buffer_payload(WalSequence sequence, const OrderKey& key, ByteView payload) {
   if (payload_bytes_.size() > kMaxBufferedBytes &&
       !std::ranges::binary_search(needed_sequences_, sequence)) {
+    dropped_bytes_ += payload.size();
     return;
   }
+  dropped_bytes_ = 0;
   payloads_.push_back({sequence, key, payload_bytes_.size(), payload.size()});
   payload_bytes_ += payload;
 }

@@ -25,6 +25,11 @@ class PageBuilder final : public WalReplayHandler {
   // Chunks follow their payloads by the commit latency. True once the page's payloads are buffered,
   // while the records before the first chunk are still to come.
   bool can_skip_to_first_chunk() const;
+  // True while the buffer is full and the first chunk's next payload has not come for a long run
+  // of records, none of which is kept.
+  bool can_skip_to_next_payload() const;
+  // Requires can_skip_to_next_payload(). Returns the sequence from which records are needed again.
+  WalSequence skip_to_next_payload();
   bool is_finished() const { return is_finished_; }
   // Returns nothing if the first chunk or one of its records is damaged or missing.
   std::optional<LogPage> take_page() { return std::move(page_); }
@@ -55,6 +60,7 @@ class PageBuilder final : public WalReplayHandler {
   std::vector<BufferedPayload> payloads_;
   Bytes payload_bytes_;
   size_t first_chunk_end_offset_ = 0;  // In `payload_bytes_`.
+  size_t dropped_bytes_ = 0;           // Since the last buffered payload or skip.
   WalSequence last_sequence_;
   std::optional<LogPage> page_;
   bool is_finished_ = false;

@@ -284,11 +284,15 @@ Result<LogPage> SegmentedLog::read_page(LogIndex first_index, LogIndex last_inde
     return scan_blocks(start->number, choose_blocks_per_read(tolerance), builder, [&](Bookmark) {
       if (builder.has_entries()) extra_bytes += kWalBlockBytes;
       return builder.is_finished() || extra_bytes / kMaxReadAmplification > max_bytes ||
-             (may_skip && builder.can_skip_to_first_chunk());
+             builder.can_skip_to_next_payload() || (may_skip && builder.can_skip_to_first_chunk());
     });
   };
   if (!builder.is_finished()) {
     CIDREL_RETURN_IF_ERROR(scan_from(builder.get_first_needed_sequence(), /*may_skip=*/true));
+  }
+  // A view change can put payloads into one chunk that were logged far apart.
+  while (builder.can_skip_to_next_payload()) {
+    CIDREL_RETURN_IF_ERROR(scan_from(builder.skip_to_next_payload(), /*may_skip=*/true));
   }
   if (builder.can_skip_to_first_chunk()) {
     CIDREL_RETURN_IF_ERROR(scan_from(chunk.sequence, /*may_skip=*/false));

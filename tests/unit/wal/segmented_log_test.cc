@@ -92,6 +92,14 @@ class SegmentedLogTest : public testing::Test, protected WalHarness {
     flush_entries();
   }
 
+  double count_requests() {
+    double request_count = 0;
+    for (const auto& [name, value] : collect_metric_table(disk.get_io_scheduler())) {
+      if (name.starts_with("io_requests_total")) request_count += value;
+    }
+    return request_count;
+  }
+
   // Returns the error number, or 0 after it has compared the entries with the model.
   int read_entries(uint64_t first, uint64_t last, size_t max_bytes = 20'000) const {
     for (uint64_t number = first; number <= last;) {
@@ -148,13 +156,6 @@ TEST_F(SegmentedLogTest, OfflineReadsDoNotSearchTheUnwrittenBlocks) {
   commit_entries(kEntryCount);
   ASSERT_GT(stored_->get_flushed_bytes(), 2 * options.segment_bytes);
 
-  const auto count_requests = [&] {
-    double request_count = 0;
-    for (const auto& [name, value] : collect_metric_table(disk.get_io_scheduler())) {
-      if (name.starts_with("io_requests_total")) request_count += value;
-    }
-    return request_count;
-  };
   const double initial_request_count = count_requests();
   stored_ = *SegmentedLog::open_offline(disk, "/wal");
   for (uint64_t number = kEntryCount - 99; number <= kEntryCount; ++number)
@@ -193,6 +194,25 @@ TEST_F(SegmentedLogTest, ReadSkipsTheRecordsBetweenPayloadsAndALateCommit) {
   // A scan through the 3.5 MB would end at eight times the page's size, with one chunk.
   EXPECT_EQ(stored_->read_page({1}, {500}, 200'000)->range.last.index.value, 500);
   EXPECT_EQ(read_entries(1, 2000, 200'000), 0);
+}
+
+TEST_F(SegmentedLogTest, ReadSkipsTheRecordsBetweenDistantPayloadsOfOneChunk) {
+  // Entry 2 arrives after over 30 MB of later ones.
+  constexpr uint64_t kEntryCount = 100'000;
+  const auto accept_entry = [&](uint64_t number) {
+    log_->accept(make_key(number), pool_->intern(make_key(number).batch_id, make_payload(number)));
+  };
+  for (uint64_t number = 1; number <= kEntryCount; ++number) {
+    if (number != 2) accept_entry(number);
+  }
+  accept_entry(2);
+  for (uint64_t number = 1; number <= 100; ++number)
+    log_->append_synced(make_key(number), pool_->find(make_key(number).batch_id));
+  flush_entries();
+  const double initial_request_count = count_requests();
+  EXPECT_EQ(read_entries(1, 100, 200'000), 0);
+  // A scan through all records takes 1,150 requests.
+  EXPECT_LT(count_requests() - initial_request_count, 500);
 }
 
 TEST_F(SegmentedLogTest, WholeFilesIncludeThePayloadsBeforeALateCommit) {
