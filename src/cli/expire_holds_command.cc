@@ -76,6 +76,8 @@ class HoldExpirer {
   // False if a longer list may have due holds behind the skipped ones.
   bool is_idle() const { return due_ids_.empty() && !has_unlisted_holds_; }
   uint64_t get_released_count() const { return released_count_; }
+  // True if the next round has writes, and no earlier write has been accepted.
+  bool is_first_expiry_pending() const { return !due_ids_.empty() && !has_accepted_expiry_; }
   // Holds that stay due although LEDGER.EXPIRE has declined them, as after an extension has erased
   // their account. Rounds skip them until retry_stuck_holds().
   size_t get_stuck_count() const { return stuck_ids_.size(); }
@@ -91,6 +93,7 @@ class HoldExpirer {
     CIDREL_ASSIGN_OR_RETURN(const ByteView replies,
                             call_proxy(client, pipeline_, write_count + 3, timeout));
     pipeline_.clear();
+    has_accepted_expiry_ |= write_count > 0;
     const std::vector<Bytes> expired_ids = std::exchange(due_ids_, {});
 
     check::RespReader reader(replies);
@@ -164,6 +167,7 @@ class HoldExpirer {
   size_t list_limit_ = 0;  // The count of the last LEDGER.DUEHOLDS.
   size_t invalid_tick_count_ = 0;
   bool has_unlisted_holds_ = false;
+  bool has_accepted_expiry_ = false;
   std::vector<Bytes> due_ids_;
   std::set<Bytes, std::less<>> stuck_ids_;
   Bytes pipeline_;  // Of the round that has yet to succeed, or empty.
@@ -249,9 +253,9 @@ class FailurePolicy {
  public:
   explicit FailurePolicy(bool exits_when_idle) : exits_when_idle_(exits_when_idle) {}
 
-  // `is_complete` says that the round has released holds, or has found none to release.
-  void record_success(bool is_complete) {
-    has_completed_round_ |= is_complete;
+  // Rounds without a due hold only read, so they do not show that the user's role allows an expiry.
+  void record_success(bool is_first_expiry_pending) {
+    is_refusal_fatal_ = is_first_expiry_pending;
     failure_start_time_ = kNever;
   }
   Status handle_failure(const Error& error, bool has_reached_cluster) {
@@ -260,7 +264,7 @@ class FailurePolicy {
     const int number = error.error_number;
     // Later refusals pass, as when a changed password reaches the proxies before its file.
     if (number == kWrongClockErrorNumber || number == EXDEV ||
-        (number == kRefusalErrorNumber && !has_completed_round_) ||
+        (number == kRefusalErrorNumber && is_refusal_fatal_) ||
         (exits_when_idle_ && (!has_reached_cluster || number == ENOSPC ||
                               now - failure_start_time_ > kMaxSingleRunOutage))) {
       return error;
@@ -280,7 +284,7 @@ class FailurePolicy {
   static constexpr Duration kWarningInterval = 10s;
 
   bool exits_when_idle_;
-  bool has_completed_round_ = false;
+  bool is_refusal_fatal_ = true;  // For the first login and the first expiry.
   MonotonicTime failure_start_time_ = kNever;
   MonotonicTime next_warning_time_;
 };
@@ -311,7 +315,7 @@ Status expire_holds(const ExpiryArguments& arguments) {
       continue;
     }
     const bool is_idle = expirer.is_idle();
-    failures.record_success(is_idle || expirer.get_released_count() > 0);
+    failures.record_success(expirer.is_first_expiry_pending());
     if (!session.get_survey().contradictions.empty())
       failures.print_warning(session.get_survey().describe_contradictions());
     if (expirer.get_stuck_count() > 0) {
