@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <cstdio>
@@ -26,18 +27,18 @@ struct ValueOf<std::optional<T>> {
   using Type = T;
 };
 
+// No usage error quotes a value, since a misplaced password can be the value of any option.
+//
 // CLI11 reads "010" as octal, wraps "-1" into an unsigned value and accepts "nan".
 template <typename Number>
-Number parse_number(const std::string& name, const std::string& text) {
+Result<Number> parse_number(const std::string& text) {
   Number number{};
   const char* end = text.data() + text.size();
   const auto result = std::from_chars(text.data(), end, number);
   if (result.ec == std::errc() && result.ptr == end && std::isfinite(number)) return number;
   using Limits = std::numeric_limits<Number>;
-  throw CLI::ValidationError(name, Limits::is_integer
-                                       ? fmt::format("expected an integer from {} to {}, got '{}'",
-                                                     Limits::min(), Limits::max(), text)
-                                       : fmt::format("expected a number, got '{}'", text));
+  if (!Limits::is_integer) return make_error("expected a number");
+  return make_error("expected an integer from {} to {}", Limits::min(), Limits::max());
 }
 
 template <typename Target>
@@ -51,7 +52,9 @@ CLI::Option* add_typed_option(CLI::App& app, const std::string& name, Target& ta
   } else {
     const auto store_value = [name, &target](const std::string& text) {
       if constexpr (std::is_arithmetic_v<Value>) {
-        target = parse_number<Value>(name, text);
+        const Result<Value> number = parse_number<Value>(text);
+        if (!number) throw CLI::ValidationError(name, number.get_error().message);
+        target = *number;
       } else {
         target = text;
       }
@@ -94,17 +97,22 @@ CommandOption& CommandOption::bind_environment_variable(const std::string& name)
 
 CommandOption& CommandOption::restrict_to_range(double minimum, double maximum) {
   const std::string range = fmt::format("{} to {}", minimum, maximum);
-  const auto check_range = [=, name = option_->get_name()](const std::string& text) {
-    const auto number = parse_number<double>(name, text);
-    if (number >= minimum && number <= maximum) return std::string();
-    return fmt::format("expected {}, got {}", range, text);
+  const auto check_range = [=](const std::string& text) {
+    const Result<double> number = parse_number<double>(text);
+    if (number && *number >= minimum && *number <= maximum) return std::string();
+    return fmt::format("expected a number from {}", range);
   };
   option_->check(check_range, range);
   return *this;
 }
 
 CommandOption& CommandOption::restrict_to_choices(const std::vector<std::string>& choices) {
-  option_->check(CLI::IsMember(choices));
+  const std::string list = fmt::format("{{{}}}", fmt::join(choices, ","));
+  const auto check_choice = [=](const std::string& text) {
+    if (std::ranges::find(choices, text) != choices.end()) return std::string();
+    return fmt::format("expected one of {}", list);
+  };
+  option_->check(check_choice, list);
   return *this;
 }
 
@@ -164,6 +172,11 @@ int run_cli(int argc, char** argv, const StateMachine& state_machine) {
     // CLI11 reports a misspelled subcommand or required option only as a missing one.
     report_unknown_argument(app);
     app.exit(error);
+    return 2;
+  } catch (const CLI::ConversionError& error) {
+    // Only flags are converted by CLI11, whose message is "Could not convert: NAME = VALUE".
+    const std::string message = error.what();
+    app.exit(CLI::ConversionError(message.substr(0, message.find(" = ")) + " is a flag"));
     return 2;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? report_status({}) : 2;

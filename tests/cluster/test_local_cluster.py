@@ -86,7 +86,7 @@ def test_unknown_node_and_disabled_faults_are_named(shared_cluster):
     (("--replicas", 4), "1, 3, 5 or 7"),
     (("--replicas", -1), "expected an integer"),
     (("--proxies", 0), "1 to 300 proxies"),
-    (("--durability", "ram"), "ram"),
+    (("--durability", "ram"), "--durability: expected one of {disk,memory}"),
     (("--set", "log.retention=1"), "unknown key log.retention"),
     (("--set", "ordering=fast"), "one of"),
     (("--set", "ordering"), "KEY=VALUE"),
