@@ -6,4 +6,5 @@
 - **Fix:** The key refuses `://`, and a leading `~` or `$`.
 - **Limit:** Any other path that the hosts do not share does the same. A replacement cannot tell it from an outage of the store, which must
   not keep it unready. It names the unchecked entries in its `reason`. `KnownIssueReplacementWithAPrivateArchiveDirectoryIsReady` shows that.
-- **Test:** `ArchiveDirectoryIsNoUrlAndIsNotExpanded`. The earlier binary accepts all three values.
+- **Test:** `ArchiveDirectoryIsNoUrlAndIsNotExpanded`. It fails with the check disabled, and `config check` of the earlier binary calls
+  all three values valid.

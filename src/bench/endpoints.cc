@@ -24,8 +24,9 @@ Result<std::shared_ptr<SSL_CTX>> create_tls_context(const ClientOptions& options
   if (!(certificate.empty() && key.empty()) &&
       (SSL_CTX_use_certificate_chain_file(context.get(), certificate.c_str()) != 1 ||
        SSL_CTX_use_PrivateKey_file(context.get(), key.c_str(), SSL_FILETYPE_PEM) != 1)) {
-    return make_error("cannot load --tls-certificate {} with --tls-key {}: {}", certificate, key,
-                      take_tls_error());
+    // `key` may be the key itself instead of its path.
+    return make_error("cannot load --tls-certificate {} with the file of --tls-key: {}",
+                      certificate, take_tls_error());
   }
   return context;
 }
@@ -35,8 +36,14 @@ Result<Bytes> encode_handshake_command(const ClientOptions& options) {
     if (!options.user.empty()) return make_error("--user requires --password-file");
     return check::encode_command({"PING"});
   }
-  CIDREL_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.password_file));
-  const ByteView password = remove_line_ending(remove_byte_order_mark(text));
+  const Result<std::string> text = read_text_file(options.password_file);
+  if (!text) {
+    // The original message quotes `password_file`, which may be the password instead of its path.
+    const int error_number = text.get_error().error_number;
+    return make_system_error(error_number != 0 ? error_number : EFBIG,
+                             "cannot read the file of --password-file");
+  }
+  const ByteView password = remove_line_ending(remove_byte_order_mark(*text));
   return options.user.empty() ? check::encode_command({"AUTH", password})
                               : check::encode_command({"AUTH", options.user, password});
 }
@@ -48,10 +55,15 @@ Result<std::string> find_reachable_address(const NodeConfig& proxy) {
   const bool is_wildcard = client.host.find_first_not_of("0.:") == std::string::npos;
   if (!is_wildcard) return proxy.client_address;
   // An IPv4 wildcard does not listen at an IPv6 address, so only its own host is known to reach it.
+  // Elsewhere, a local proxy with the same port would answer in its name.
   if (const Result<SocketAddress> resolved = SocketAddress::resolve(proxy.address);
       resolved && resolved->get_family() == AF_INET6 &&
       client.host.find(':') == std::string::npos) {
-    return proxy.client_address;
+    if (resolved->is_loopback() || resolved->is_local()) return proxy.client_address;
+    return make_error(
+        "{} has the IPv6 address {} and the IPv4 wildcard {} as its client_address, so its host is "
+        "unknown; pass --address for each proxy, or use [::]",
+        proxy.name, proxy.address, proxy.client_address);
   }
   CIDREL_ASSIGN_OR_RETURN(const HostPort node, parse_host_port(proxy.address));
   return format_host_port({node.host, client.port});

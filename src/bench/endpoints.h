@@ -33,7 +33,7 @@ struct ServerName {
 };
 
 // Returns `proxy.client_address`, with the host of `proxy.address` in place of a wildcard, which
-// would reach the local host's proxy.
+// would reach the local host's proxy. Fails for an IPv4 wildcard of another host's IPv6 address.
 Result<std::string> find_reachable_address(const NodeConfig& proxy);
 // Uses `options.addresses` if there are any, otherwise the proxies of the configuration file.
 Result<std::vector<ServerName>> list_server_names(const ClientOptions& options);

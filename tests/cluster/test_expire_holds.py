@@ -205,6 +205,14 @@ def test_ipv4_wildcard_of_an_ipv6_node_is_reached_on_its_own_host(cluster, tmp_p
     assert result.returncode == 0, result.stderr
 
 
+def test_ipv4_wildcard_of_a_remote_ipv6_node_is_refused(cluster, tmp_path):
+    client = cluster.connect_client()
+    open_hold(client, "due")
+    result = run_with_wildcard(cluster, tmp_path / "ipv6.toml", "0.0.0.0", "[2001:db8::1]")
+    assert result.returncode == 1 and "pass --address" in result.stderr
+    assert is_open(client, "due")
+
+
 def test_start_during_an_outage_waits_for_the_proxy(cluster):
     open_hold(cluster.connect_client(), "due")
     cluster.stop_node("proxy-0")
@@ -249,6 +257,39 @@ def test_refused_first_expiry_ends_it_and_names_no_hold(cluster, tmp_path):
                          "--password-file", tmp_path / "password", check=False)
     assert result.returncode == 1
     assert "NOPERM" in result.stderr and "4711" not in result.stderr
+
+
+def set_expiry_user(cluster, password, role):
+    config_text = cluster.config_path.read_text().partition("\n[[users]]")[0]
+    cluster.config_path.write_text(
+        config_text + format_user("default", hash_password("admin-secret"), "admin")
+        + format_user("expirer", hash_password(password), role))
+    cluster.run_with_config("reload")
+
+
+@contextlib.contextmanager
+def start_idle_expiry(cluster, password_path):
+    """Yields the process, as the user `expirer`, once a round has found no due hold."""
+    round_count = 0
+
+    def count_rounds(data):
+        nonlocal round_count
+        round_count += data.count(b"999999999\r\n")  # The tick of each round's last read.
+        return data
+
+    with start_relay(cluster, count_rounds) as port, start_expiry(
+            format_address(port), "--user", "expirer", "--password-file", password_path) as process:
+        wait_until(lambda: round_count >= 2)
+        yield process
+
+
+def test_refused_first_expiry_ends_it_after_idle_rounds(cluster, tmp_path):
+    set_expiry_user(cluster, "secret", "read")
+    (tmp_path / "password").write_text("secret")
+    with start_idle_expiry(cluster, tmp_path / "password") as process:
+        open_hold(cluster.connect_client(password="admin-secret"), "due")
+        assert process.wait(timeout=60) == 1
+        assert "NOPERM" in process.stderr.read()
 
 
 def test_unwritable_log_does_not_end_it(cluster):

@@ -4,7 +4,7 @@ import pytest
 import redis
 
 from harness import run_cidrel, wait_until
-from test_client_security import format_user, hash_password, reload_proxy
+from test_client_security import create_certificate, format_user, hash_password, reload_proxy
 
 PASSWORD = "sesame4711"
 
@@ -26,10 +26,26 @@ def test_unknown_option_is_named_without_its_value(command, arguments):
     (["expire-holds", f"-a{PASSWORD}"], "Unknown argument '-a'"),
     (["expire-holds", "--address", f"localhost:1,password={PASSWORD}"], "password=REDACTED'"),
     (["expire-holds", "--address", f"redis://bob:{PASSWORD}=@localhost:1"], "got 'REDACTED'"),
+    (["status", "--config", "cluster.toml", f"--json={PASSWORD}"], "--json is a flag"),
+    ([f"--version={PASSWORD}"], "--version is a flag"),
+    (["expire-holds", "--rate", PASSWORD], "--rate: expected a number from 1 to 10000000"),
+    (["bench", "--rate", PASSWORD], "--rate: expected a"),
+    (["bench", "--durability", PASSWORD], "--durability: expected one of {disk,memory}"),
+    (["expire-holds", "--address", "localhost:1", "--password-file", PASSWORD],
+     "--password-file: No such file"),
 ])
 def test_misplaced_password_is_not_quoted(arguments, expected_text):
     result = run_cidrel(*arguments, check=False)
     assert result.returncode != 0 and expected_text in result.stderr
+    assert PASSWORD not in result.stdout + result.stderr
+
+
+def test_value_of_tls_key_is_not_quoted(tmp_path):
+    create_certificate(tmp_path, "client")
+    certificate_path = tmp_path / "client.crt"
+    result = run_cidrel("expire-holds", "--address", "localhost:1", "--tls-ca", certificate_path,
+                        "--tls-certificate", certificate_path, "--tls-key", PASSWORD, check=False)
+    assert result.returncode == 1 and "--tls-key" in result.stderr
     assert PASSWORD not in result.stdout + result.stderr
 
 
