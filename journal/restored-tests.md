@@ -107,6 +107,8 @@ A model that had written none of them read these.
 | `SealThatTheCommittedEntriesContradictIsNotAdopted` waits until the followers know of the commit | Narrower. It had begun to fail on a real, older loss, which is [open](bugs/seal_recognized_without_hash.md) and has an expected failure |
 | The simulated operator upgrades a stopped binary to a proposed version, and a seed waits for a complete majority | No checker is relaxed. That wait replaces an endless loop, and is required to end |
 | `test_members_find_nodes_whose_files_list_no_running_member` gives the proxy its own file | Stricter: it had passed without the members' offers |
+| That test is split into one for a replica and one for a proxy, `test_members_find_a_proxy_whose_file_lists_no_running_member` | As strict for the replica. The proxy's half is an expected failure, because its fix was undone. It has the same file and the same condition, and only a rejected connection counts as the known issue |
+| `--durability ram` expects the option and its choices instead of `ram` | As strict. A usage error quotes no value any more, and the expected text is longer |
 
 Three new expected failures compared a balance with 10. In one seed that read had got an error, which also differs from 10. They now first
 require another account's balance.
@@ -126,6 +128,8 @@ Each had failed while the host stole much of the CPU, or two suites shared one d
 | `test_restore_ends_before_a_write_that_the_follower_has_missed`, once | Its cut-off follower must store a later batch before its leader timeout. A delay of 2 s after the partition gave the same failure | The setup has a leader timeout of 60 s, and passes with that delay. The assertions are unchanged |
 | `test_final_reuse_of_an_expired_lost_id_is_not_dropped_silently`, once | It assumed one run of request IDs, and found several. Why is not established | It damages the oldest run. The assertions are unchanged. That case was not reproduced |
 | `test_reload_does_not_quote_the_password_of_a_misplaced_url`, always | A URL in `log.archive_dir` now has its own error, which quotes no value | That case expects the new error, and still no password |
+| `test_founder_of_a_grown_cluster_does_not_confirm_its_whole_log`, under injected delays | It needs the founder as its leader, and a stall of 0.6 s after the change of voters replaced that leader | Its leader is never suspected. The assertions are unchanged |
+| `test_directory_with_a_gap_is_incomplete`, under injected delays | Its follower stopped cleanly while the leader stalled. Its shutdown record then named only the other follower, which the test stops for good. Pausing the leader gave the same failure | The follower is killed, which leaves no record. With that pause, three runs passed, and each reached the assertion about the gap |
 
 A second model read the change of the marks, and found the assertions, limits and workloads unchanged.
 

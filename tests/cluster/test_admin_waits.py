@@ -13,6 +13,10 @@ from test_bench import run_bench
 
 pytestmark = pytest.mark.release_only
 
+STABLE_LEADER = ("--set", "protocol.leader_timeout_ms=3600000",
+                 "--set", "protocol.disk_stall_timeout_ms=10000",
+                 "--set", "protocol.slow_leader_timeout_ms=0")
+
 
 @contextlib.contextmanager
 def pause_node(cluster, name, duration):
@@ -28,10 +32,7 @@ def pause_node(cluster, name, duration):
 @pytest.fixture
 def stable_cluster(start_cluster):
     """Its leader, replica-0, is never suspected."""
-    cluster = start_cluster("--replicas", 3, "--proxies", 1, "--enable-faults",
-                            "--set", "protocol.leader_timeout_ms=3600000",
-                            "--set", "protocol.disk_stall_timeout_ms=10000",
-                            "--set", "protocol.slow_leader_timeout_ms=0")
+    cluster = start_cluster("--replicas", 3, "--proxies", 1, "--enable-faults", *STABLE_LEADER)
     cluster.wait_until_ready()
     return cluster
 

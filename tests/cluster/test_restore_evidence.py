@@ -12,6 +12,7 @@ import pytest
 import redis
 
 from harness import BINARY, run_cidrel, wait_until
+from test_admin_waits import STABLE_LEADER
 from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas
 from test_membership import set_voters, start_with_learners
 from test_restore_sources import FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, send_credits
@@ -27,7 +28,7 @@ def wait_for_position(cluster, name, position):
 
 
 def test_founder_of_a_grown_cluster_does_not_confirm_its_whole_log(start_cluster):
-    source = start_cluster(*SINGLE_NODE, "--set=proxy.request_timeout_ms=1000")
+    source = start_cluster(*SINGLE_NODE, *STABLE_LEADER, "--set=proxy.request_timeout_ms=1000")
     for _ in range(2):
         source.run_with_directory("add-replica")
     set_voters(source, 0, 1, 2)
@@ -49,7 +50,7 @@ def test_directory_with_a_gap_is_incomplete(start_cluster):
     send_credits(source, 1, 10)
     leader, (returning, failing) = source.wait_for_leader(), source.list_followers()
     wait_for_position(source, returning, 10)
-    source.stop_node(returning)
+    source.kill_nodes(returning)  # A shutdown record could make it wait for `failing`.
     client = source.connect_client()
     for number in range(600):
         client.execute_command("LOG.APPEND", number, os.urandom(60_000))
