@@ -87,7 +87,10 @@ class ClusterSurvey {
       check_activity(entry.second, active_proxies_.contains(entry.first));
       // Such a proxy has exited, and nothing says that it will start again.
       if (entry.second.refusal == Refusal::kStopped) continue;
-      if (!is_node_reachable(entry.second.status) && has_exited(entry.first)) continue;
+      if (!is_node_reachable(entry.second.status)) {
+        if (has_exited(entry.first)) continue;
+        apply_recorded_name(entry.second);
+      }
       // Replicas may see a listed proxy under a translated address, which refuses connections.
       if (entry.second.refusal == Refusal::kActive)
         entry.second.status["instance_id"] = active_proxies_.at(entry.first);
@@ -103,6 +106,15 @@ class ClusterSurvey {
   // Whether each process that any replica has recorded at `address` has announced its exit.
   bool has_exited(const std::string& address) const {
     return std::ranges::includes(exited_proxies_, known_proxies_.at(address));
+  }
+
+  // The replica that answered first may have had only the address, without the announcement.
+  void apply_recorded_name(SurveyedNode& proxy) const {
+    const auto record = named_proxies_.find(proxy.config.address);
+    if (record == named_proxies_.end()) return;
+    proxy.config = record->second;
+    proxy.status["name"] = proxy.config.name;
+    proxy.status["zone"] = proxy.config.zone;
   }
 
   static void check_activity(SurveyedNode& node, bool is_active) {
@@ -168,7 +180,11 @@ class ClusterSurvey {
     for (const json& entry : status.value("known_proxies", json::array())) {
       NodeConfig proxy{entry.value("name", ""), entry.value("zone", ""),
                        entry.value("address", "")};
-      if (proxy.name.empty()) proxy.name = proxy.address;
+      if (proxy.name.empty()) {
+        proxy.name = proxy.address;
+      } else {
+        named_proxies_.emplace(proxy.address, proxy);
+      }
       known_proxies_[proxy.address].insert(entry.value("instance_id", ""));
       if (called_addresses_.insert(proxy.address).second) nodes.push_back(std::move(proxy));
     }
@@ -189,6 +205,7 @@ class ClusterSurvey {
   std::map<std::string, SurveyedNode> unlisted_members_;        // By name.
   std::map<std::string, std::string> active_proxies_;           // Instance IDs by address.
   std::map<std::string, SurveyedNode> unlisted_proxies_;        // By address.
+  std::map<std::string, NodeConfig> named_proxies_;             // By address.
   std::map<std::string, std::set<std::string>> known_proxies_;  // Instance IDs by address.
   std::set<std::string> exited_proxies_;                        // Instance IDs.
 };

@@ -10,6 +10,7 @@ import struct
 import pytest
 import redis
 
+from block_file import encode_metadata_file, read_metadata
 from harness import run_cidrel, wait_until
 from test_known_deployment_issues import KnownIssue
 
@@ -188,6 +189,28 @@ def test_paused_unlisted_proxy_stays_known_across_a_restart_of_all_replicas(clus
     cluster.run_with_config("reload", *cluster.list_node_names())
     result = cluster.run_with_config("key", "activate", new_key, check=False)
     assert "cannot check the keys of proxy-new" in result.stderr
+
+
+@pytest.mark.release_only
+def test_paused_unlisted_proxy_has_the_name_that_only_one_replica_recorded(cluster_and_host):
+    cluster, host = cluster_and_host
+    start_unlisted_proxy(cluster, host)
+    paths = [cluster.get_data_directory(name) / "settings-proxies"
+             for name in cluster.list_node_names("replicas")]
+    wait_until(lambda: all(path.exists() and b"proxy-new" in path.read_bytes() for path in paths))
+    host.signal_node("proxy-new", signal.SIGSTOP)
+    cluster.stop()
+    # A replica stores an empty name and zone between a proxy's first message and its announcement.
+    for path in paths[:-1]:
+        metadata = read_metadata(path).replace(b"\x09proxy-new\x01d", b"\x00\x00")
+        assert b"proxy-new" not in metadata
+        path.write_bytes(encode_metadata_file(b"proxies", metadata))
+    cluster.start()
+    cluster.wait_until_ready(*cluster.list_node_names())
+    # The replicas answer in any order.
+    for _ in range(3):
+        status = cluster.get_status()["proxy-new"]
+        assert not status["reachable"] and status["zone"] == "d"
 
 
 def test_proxy_that_exits_while_a_replica_is_down_is_not_listed_again(cluster_and_host):

@@ -1,12 +1,12 @@
 """Data of earlier releases whose request IDs are lost, or were discarded by `accept-loss`."""
 
-import ctypes
 import os
 import shutil
 import struct
 
 import pytest
 
+from block_file import encode_metadata_file, read_metadata
 from harness import wait_until
 from test_backup import find_source_end, restore_replicas
 from test_given_up_ids import (NO_CHECKPOINTS, SINGLE_REPLICA, delete_files,
@@ -22,20 +22,13 @@ DIGEST_BYTES = 16
 ID_LOSS_AND_PERIOD_BYTES = 26  # The last fields of a manifest of version 5 without periods.
 
 
-def compute_checksum(content):
-    hash_function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    hash_function.restype = ctypes.c_uint64
-    return struct.pack("<Q", hash_function(content, ctypes.c_size_t(len(content))))
-
-
 def discard_first_run(cluster, name, manifest_version):
     """Writes a manifest without its first run. Version 4 counts that loss, and version 3 cannot.
 
     Version 5 describes a loss that the upgrade has not detected.
     """
     directory = cluster.get_data_directory(name)
-    # The manifest is a block file with only a metadata block.
-    payload = (directory / "checkpoint/manifest").read_bytes()[12:-48]
+    payload = read_metadata(directory / "checkpoint/manifest")
     assert payload[:4] == struct.pack("<I", 5)
     start = min(payload.index(path.name.encode()) for path in directory.glob("checkpoint/dedup-*")
                 if path.name.encode() in payload)
@@ -44,11 +37,8 @@ def discard_first_run(cluster, name, manifest_version):
                payload[start + name_size + DIGEST_BYTES:-ID_LOSS_AND_PERIOD_BYTES] +
                {3: b"", 4: struct.pack("<I", 1),
                 5: payload[-ID_LOSS_AND_PERIOD_BYTES:]}[manifest_version])
-    checksum = compute_checksum(payload)
-    trailer = struct.pack("<8sQ8sII", b"manifest", 0, compute_checksum(checksum), 1, 2)
     for file_name in ("checkpoint/manifest", "manifest-copy"):
-        (directory / file_name).write_bytes(checksum + struct.pack("<I", len(payload)) + payload +
-                                            checksum + trailer + compute_checksum(trailer))
+        (directory / file_name).write_bytes(encode_metadata_file(b"manifest", payload))
 
 
 def get_stored_replies(cluster, commands):
