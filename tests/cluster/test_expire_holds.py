@@ -348,7 +348,7 @@ def test_changed_host_address_is_resolved_again(cluster, tmp_path):
     wrapper = ("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
                hosts_path)
     if run_command(*wrapper, "true", check=False).returncode != 0:
-        pytest.skip("mount namespaces are unavailable")
+        pytest.skip("a mount namespace needs CAP_SYS_ADMIN")
     with start_expiry(f"--address=proxy.test:{port}", wrapper=wrapper) as process:
         assert "127.0.0.2" in process.stderr.readline()
         with hosts_path.open("r+") as file:  # An empty file would cause a DNS query.
