@@ -77,7 +77,7 @@ Result<ProxySurvey> survey_proxies(const bench::ClientOptions& options, std::str
   if (!credentials) return Error{credentials.get_error().message, kRefusalErrorNumber};
 
   credentials->cluster_id = cluster_id;
-  if (cluster_id.empty() && options.addresses.empty()) {
+  if (cluster_id.empty() && !options.config_path.empty()) {
     const Result<Config> config = load_config(options.config_path);
     if (!config) return Error{config.get_error().message, kRefusalErrorNumber};
     credentials->cluster_id = config->cluster_id;

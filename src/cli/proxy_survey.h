@@ -28,7 +28,7 @@ struct ProxySurvey {
 
 // Reads the files of `options`, resolves each proxy's name, connects, and compares its wall clock
 // with the local one. It keeps the proxies of `cluster_id`, and sets that if it is empty. The
-// cluster is then that of the configuration file, or with `options.addresses` the first to answer.
+// cluster is then that of the configuration file, or without one the first to answer.
 //
 // Fails with EXDEV if all belong to another cluster, and with kRefusalErrorNumber if `options` are
 // invalid or all refuse the login.

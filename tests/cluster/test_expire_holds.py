@@ -176,13 +176,17 @@ def test_clock_that_a_minority_has_confirmed_is_compared_again(start_cluster):
         assert process.wait(timeout=60) == 3
 
 
-def test_proxy_of_another_cluster_than_the_configured_one_is_refused(cluster, tmp_path):
+@pytest.mark.parametrize("has_address", [False, True])
+def test_proxy_of_another_cluster_than_the_configured_one_is_refused(
+        cluster, tmp_path, has_address):
     client = cluster.connect_client()
     open_hold(client, "due")
     config_path = tmp_path / "other.toml"
     config_path.write_text(
         cluster.config_path.read_text().replace(cluster.read_config()["cluster_id"], "other"))
-    result = run_command(BINARY, "expire-holds", "--once", "--config", config_path, check=False)
+    addresses = [format_address(cluster.get_client_port())] if has_address else []
+    result = run_command(BINARY, "expire-holds", "--once", "--config", config_path, *addresses,
+                         check=False)
     assert result.returncode == 1 and "belongs to cluster" in result.stderr
     assert is_open(client, "due")
 
