@@ -1,7 +1,10 @@
-# A learner that cannot finish its copy blocks the removal of other members (open)
+# A learner that cannot finish its copy blocked the removal of other members
 
 - **Found by:** an independent tester (a model), on real processes.
 - **Symptom:** `member remove` failed with `no progress for 30 s at replica-4`, also with `--allow-absent`, although the voters had the whole history.
   That learner's disk was too small. Nothing was changed.
-- **Cause:** [The wait for a copying learner](removal_ignores_copying_learner.md) does not ask whether only the removed member has the missing entries.
-- **Tried:** Nothing, and it has no test. That wait stays, since the earlier bug lost history.
+- **Cause:** [The wait for a copying learner](removal_ignores_copying_learner.md) did not ask whether only the removed member has the missing entries.
+- **Fix:** The command skips that wait if a ready voter without a gap serves the removed member's oldest entry, and has no lower retention limit.
+  If a read fails, it waits as before.
+- **Test:** `test_learner_with_a_gap_blocks_no_removal_while_a_voter_has_the_history`, which fails with the earlier binary. Its first draft
+  timed out once. It took any checkpoint for one that covers the deleted segment, but a new learner has one before the first write.

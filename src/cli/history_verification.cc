@@ -1,5 +1,6 @@
 #include "cli/history_verification.h"
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
@@ -76,7 +77,56 @@ Status verify_voter_history(AdminClient& client, const NodeConfig& voter) {
   return checkpoint_status;
 }
 
+// Lets read_history_from_replica() call one member, whatever its index.
+class MemberRpcClient final : public PeerRpcClient {
+ public:
+  MemberRpcClient(AdminClient& client, const NodeConfig& member, LogId log_id)
+      : client_(client), member_(member), log_id_(log_id) {}
+
+  Result<Bytes> call(ReplicaIndex /*replica*/, std::string_view method, ByteView request) override {
+    return client_.get_rpc_client().call(member_.address, method,
+                                         encode_values(log_id_).append(request), kStatusTimeout);
+  }
+  Result<HistoryPage> read_entry(Position position, bool is_archive_allowed) {
+    return read_history_from_replica(
+        *this, 0, {.from = position, .max_count = 1, .is_archive_allowed = is_archive_allowed});
+  }
+  // Returns `log.retention_bytes`, or UINT64_MAX without a limit. A trimmed page may have a peer's.
+  Result<uint64_t> fetch_retention_limit() {
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage page, read_entry(kMaxPosition, false));
+    return page.retention_bytes > 0 ? page.retention_bytes : UINT64_MAX;
+  }
+
+ private:
+  AdminClient& client_;
+  const NodeConfig& member_;
+  const LogId log_id_;
+};
+
 }  // namespace
+
+bool is_history_kept_by_voter(AdminClient& client, const NodeConfig& member,
+                              const std::vector<NodeConfig>& voters) {
+  return std::ranges::any_of(voters, [&](const NodeConfig& voter) {
+    const nlohmann::json fields = fetch_node_statuses(client, {voter}).front();
+    const auto status = parse_reachable_status(fields);
+    if (!status || !*status || !is_node_ready(fields) || fields.contains("history_gap") ||
+        fields.contains("unverified_archive")) {
+      return false;
+    }
+    MemberRpcClient member_client(client, member, (*status)->lineage.id);
+    MemberRpcClient voter_client(client, voter, (*status)->lineage.id);
+    const Result<uint64_t> member_limit = member_client.fetch_retention_limit();
+    const Result<uint64_t> voter_limit = voter_client.fetch_retention_limit();
+    if (!member_limit || !voter_limit || *voter_limit < *member_limit) return false;
+    // A member that fails the read may have the next position.
+    const Result<HistoryPage> start = member_client.read_entry({1}, /*is_archive_allowed=*/false);
+    const Result<HistoryPage> page =
+        voter_client.read_entry(start && start->is_trimmed ? start->oldest_position : Position{1},
+                                /*is_archive_allowed=*/true);
+    return page && !page->is_trimmed;
+  });
+}
 
 Status verify_voter_histories(AdminClient& client, const std::vector<NodeConfig>& voters) {
   std::vector<std::pair<std::string, std::future<Status>>> verifications;

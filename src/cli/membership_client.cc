@@ -139,7 +139,11 @@ Status MembershipClient::prepare_voters(const Membership& next, bool allows_abse
       status = wait_until_ready(next.voters, max_absent_count, list_member_names(removed));
   }
   // A learner with a higher retention limit than the voters' may be copying from a removed one.
-  if (status && !removed.empty()) {
+  const auto is_redundant = [&](const Member& member) {
+    return is_history_kept_by_voter(*client_, find_member_config(config_, member),
+                                    list_member_configs(config_, next.voters));
+  };
+  if (status && !next.learners.empty() && !std::ranges::all_of(removed, is_redundant)) {
     std::vector<Member> learners = next.learners;
     std::erase_if(learners, [&](const Member& member) {
       return !is_node_reachable(fetch_statuses({member}).front());

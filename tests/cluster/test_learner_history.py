@@ -93,6 +93,32 @@ def test_removal_waits_for_a_learner_that_copies_what_the_voters_have_trimmed(st
     assert cluster.get_metric("replica-2", "history_first_position") == 1
 
 
+@pytest.mark.release_only
+def test_learner_with_a_gap_blocks_no_removal_while_a_voter_has_the_history(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, "--enable-faults",
+                            "--set", "log.always_compress=true", "--set", "log.segment_bytes=65536",
+                            "--set", "storage.checkpoint_interval_bytes=65536")
+    for _ in range(2):
+        cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    append_entries(cluster, "first", 1)
+    wait_until(lambda: cluster.get_node_status("replica-2")["commit_position"] == 1)
+    # A start regenerates the segments after its checkpoint.
+    first_index = cluster.get_node_status("replica-2")["applied_index"]
+    append_entries(cluster, "entry", 2000)
+    wait_until(lambda: cluster.get_node_status("replica-2")["checkpoint_index"] >= first_index)
+    cluster.stop_node("replica-2")
+    min((cluster.get_data_directory("replica-2") / "history").glob("*.segment")).unlink()
+    # The learner answers the command, but reaches no source.
+    cluster.run_with_config("fault", "partition", "replica-0,replica-1", "replica-2", check=False)
+    cluster.start_node("replica-2")
+    wait_until(lambda: "history_gap" in cluster.get_node_status("replica-2"))
+    cluster.run_with_config("member", "remove", "replica-1")
+    cluster.inject_fault("heal")
+    wait_until(lambda: cluster.get_metric("replica-2", "history_missing_entries") == 0)
+    assert cluster.get_metric("replica-2", "history_first_position") == 1
+
+
 def test_removal_waits_for_the_repair_of_an_unread_corrupt_block(start_cluster):
     cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set", "log.always_compress=true",
                             "--set", "log.segment_bytes=65536")
