@@ -4,7 +4,6 @@
 - **Symptom:** `s3://bucket/x` and `~/archive` passed `config check`. The replicas trimmed, and replacing each machine lost 2,680 of 3,000 entries.
 - **Cause:** Both are relative paths, which each host created beside its configuration file.
 - **Fix:** The key refuses `://`, and a leading `~` or `$`.
-- **Limit:** Any other path that the hosts do not share does the same. A replacement cannot tell it from an outage of the store, which must
-  not keep it unready. It names the unchecked entries in its `reason`. `KnownIssueReplacementWithAPrivateArchiveDirectoryIsReady` shows that.
+- **Limit:** Any other path that the hosts do not share [did the same](private_archive_directory_loses_history.md).
 - **Test:** `ArchiveDirectoryIsNoUrlAndIsNotExpanded`. It fails with the check disabled, and `config check` of the earlier binary calls
   all three values valid.

@@ -420,10 +420,17 @@ class OpenHistory final : public History {
     return repair_.list_possible_holders();
   }
   std::string describe_unverified_archive() const override {
+    if (repair_.lacks_archive_directory()) {
+      return fmt::format(
+          "a peer's archive has log entries that this replica does not find in {}; mount "
+          "log.archive_dir, which all hosts must share, and keep the peers' directories until then",
+          archive_->get_location());
+    }
     return copy_verifier_ ? copy_verifier_->describe_progress() : "";
   }
   bool has_damaged_archive_copy() const override {
-    return copy_verifier_ && copy_verifier_->has_found_damage();
+    return repair_.lacks_archive_directory() ||
+           (copy_verifier_ && copy_verifier_->has_found_damage());
   }
   Position get_orphaned_position() const override { return orphans_.get_orphaned_position(); }
   // A proxy takes earlier positions for unreadable, and the archive may have any of them.

@@ -98,13 +98,13 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
 std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
   if (std::string damage = node_.get_application().describe_damage(); !damage.empty())
     return damage;
+  // The verification itself takes as long as the store needs, and must delay no change of members.
+  if (node_.get_history().has_damaged_archive_copy())
+    return node_.get_history().describe_unverified_archive();
   if (const uint64_t count = count_entries_to_copy(node_.get_history()); count > 0) {
     return fmt::format("the replica has yet to copy {} older log entries from its peers{}", count,
                        format_remaining_time(node_.get_history().estimate_backfill_time()));
   }
-  // The verification itself takes as long as the store needs, and must delay no change of members.
-  if (node_.get_history().has_damaged_archive_copy())
-    return node_.get_history().describe_unverified_archive();
   // Otherwise a rolling restart could leave no replica that can execute.
   if (!node_.get_application().is_state_loaded()) {
     const std::string& progress = node_.get_application().describe_load();

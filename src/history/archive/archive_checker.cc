@@ -176,6 +176,15 @@ Status ArchiveChecker::check_newest_trimmed_entry(const ArchiveForks& forks,
   return missing ? archive_.make_loss_error(position) : Status();
 }
 
+bool ArchiveChecker::is_missing_from_directory(Position position, TaskRunner& runner) const {
+  const std::optional<LogIdentity> log = get_log_identity_();
+  if (options_.archive.directory.empty() || !log) return false;
+  const Result<ArchiveForks> forks = archive_.find_forks(log->id, &runner);
+  if (!forks) return false;
+  const auto missing = archive_.find_missing_position(*forks, {position, position}, &runner);
+  return missing && missing->has_value();
+}
+
 Error ArchiveChecker::make_conflict_error(Position position) const {
   return make_error(
       "the archive {} holds different entries than this replica from position {} on; does a copy "

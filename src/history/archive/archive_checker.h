@@ -43,6 +43,12 @@ class ArchiveChecker {
   // it justifies no further trimming.
   Status check_newest_trimmed_entry(const ArchiveForks& forks, const CatalogSummary& summary,
                                     TaskRunner& runner) const;
+  // See ObjectStore::check_prefix().
+  Status check_directory() const {
+    return archive_.get_store().check_prefix(catalog_.get_cluster_id());
+  }
+  // Whether the archive is a directory whose listing lacks `position`. It needs no recorded fork.
+  bool is_missing_from_directory(Position position, TaskRunner& runner) const;
   Error make_conflict_error(Position position) const;
 
  private:

@@ -127,7 +127,8 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
                                                            : Gap{unavailable};
     // A damaged segment is only replaced as a whole.
     if (missing->is_damaged && gap.range.get_count() > 0) gap.range = missing->range;
-    lost_count += gap.range.get_count();
+    if (missing->is_damaged || !needs_peer_archive(gap.range, repaired.get_error(), runner))
+      lost_count += gap.range.get_count();
     if (repaired.get_error().error_number == ENODATA && !missing->is_damaged &&
         checker_ == nullptr && gap.range.get_count() > 0) {
       const DeferredTrim trim = parse_trim_report(read_from_peers(
@@ -155,6 +156,24 @@ Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_pos
   return result;
 }
 
+bool HistoryRepair::needs_peer_archive(PositionRange range, const Error& error,
+                                       TaskRunner& runner) {
+  if (checker_ == nullptr || range.get_count() == 0) return false;
+  if (error.error_number == ENODATA) {
+    lacks_archive_directory_ = false;
+    return false;
+  }
+  // A later timeout of that peer must not make this replica ready.
+  if (lacks_archive_directory_) return true;
+  const auto is_served_by_peer = [&] {
+    return has_entries(read_from_peers({range.last, 1}, timed_out_mask_));
+  };
+  if (checker_->check_directory())
+    return checker_->is_missing_from_directory(range.last, runner) && is_served_by_peer();
+  lacks_archive_directory_ = is_served_by_peer();
+  return lacks_archive_directory_;
+}
+
 Result<bool> HistoryRepair::adopt_orphan(OrphanStore& orphans, Position last_position) {
   Result<bool> has_adopted = orphans.adopt_entries(last_position);
   adoption_end_ = has_adopted && *has_adopted ? last_position : Position();
@@ -170,6 +189,7 @@ Status HistoryRepair::record_source_trim(ReplicaIndex source) {
 void HistoryRepair::clear_gaps() {
   adoption_end_ = {};
   lost_count_ = 0;
+  lacks_archive_directory_ = false;
   const std::scoped_lock lock(gaps_mutex_);
   gaps_.clear();
   absent_ranges_.clear();
@@ -255,9 +275,11 @@ std::vector<ReplicaIndex> HistoryRepair::list_possible_holders() const {
 }
 
 Position HistoryRepair::skip_lost_positions(PositionRange range) {
+  // Each probe would otherwise wait for the same peer's timeout.
   return find_range_end(range, [this](Position position) {
-    return is_lost(
-        read_from_peers({.from = position, .max_count = 1, .is_archive_allowed = false}));
+    return is_lost(read_from_peers({.from = position, .max_count = 1, .is_archive_allowed = false},
+                                   /*unresponsive_mask=*/0, /*gap_peers=*/nullptr,
+                                   /*awaits_members=*/true, /*skipped_mask=*/timed_out_mask_));
   });
 }
 
@@ -588,7 +610,7 @@ std::optional<HistoryPage> HistoryRepair::read_from_other_members(HistoryReadReq
 Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request,
                                                    uint64_t unresponsive_mask,
                                                    std::vector<ReplicaIndex>* gap_peers,
-                                                   bool awaits_members) {
+                                                   bool awaits_members, uint64_t skipped_mask) {
   Result<HistoryPage> failure = make_error("no peer has position {}", request.from);
   std::vector<Position> oldest_positions;
   Position dropped_position;
@@ -603,7 +625,7 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
     const bool is_silent = (silent_mask >> peer & 1) != 0;
     if (is_silent && !oldest_positions.empty() && is_within_limit(options_, retention_bytes)) break;
     // Otherwise each gap of a state transfer would take another timeout.
-    if (((silent_mask_ & timed_out_mask_) >> peer & 1) != 0) {
+    if ((((silent_mask_ & timed_out_mask_) | skipped_mask) >> peer & 1) != 0) {
       failure = make_system_error(ETIMEDOUT, "{} does not answer", describe_replica(peer));
       continue;
     }

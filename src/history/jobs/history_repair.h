@@ -50,10 +50,11 @@ class HistoryRepair {
   // Without entries, `gap_peers` has the peers that lack the position, if one of them should have
   // it and they form a majority with this replica.
   // Without `awaits_members`, a member that does not answer counts as having trimmed the position.
+  // The peers in `skipped_mask` time out without a call.
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request,
                                       uint64_t unresponsive_mask = 0,
                                       std::vector<ReplicaIndex>* gap_peers = nullptr,
-                                      bool awaits_members = true);
+                                      bool awaits_members = true, uint64_t skipped_mask = 0);
   // Returns a page with entries, else a trimmed one that this replica may follow, else nothing.
   std::optional<HistoryPage> read_from_other_members(HistoryReadRequest request);
   // Whether the archive or one of the other members may have what the peers lack.
@@ -65,6 +66,9 @@ class HistoryRepair {
   Position find_gap_end(PositionRange range, const std::vector<ReplicaIndex>& gap_peers);
   // How many of the missing positions no peer can supply, as of the last step without progress.
   uint64_t get_lost_count() const { return lost_count_; }
+  // Whether a peer's archive has served missing entries while this replica's directory was absent.
+  // The hosts may not share it, so get_lost_count() omits those entries.
+  bool lacks_archive_directory() const { return lacks_archive_directory_; }
   // Returns the gap or damaged segment around `position` if no peer's disk can fill it, or else an
   // empty range.
   PositionRange find_unavailable_range(Position position) const;
@@ -105,6 +109,9 @@ class HistoryRepair {
   // Whether `page` from `member` has entries that this replica may copy.
   bool has_proven_entries(ReplicaIndex member, const HistoryReadRequest& request,
                           const Result<HistoryPage>& page);
+  // After the repair of `range` has given `error`: whether a peer's archive has its end, and this
+  // replica's directory lacks it. Updates lacks_archive_directory().
+  bool needs_peer_archive(PositionRange range, const Error& error, TaskRunner& runner);
   // Calls OrphanStore::adopt_entries(). After a success, the next step begins with that call.
   Result<bool> adopt_orphan(OrphanStore& orphans, Position last_position);
   // For a position that the peers have trimmed, as their `report` says, under a lower limit than
@@ -142,6 +149,7 @@ class HistoryRepair {
   // The peers whose last read has timed out. set_live_peers() keeps those that remain silent.
   std::atomic<uint64_t> timed_out_mask_ = 0;
   std::atomic<uint64_t> lost_count_ = 0;
+  std::atomic<bool> lacks_archive_directory_ = false;
   Position adoption_end_;  // Of the last adopt_orphan(), or 0 if that adopted nothing.
   const HistoryOptions options_;
   const HistorySource archive_source_;

@@ -212,6 +212,46 @@ TEST_F(PartlyExpiredArchiveTest, KnownIssueLostObjectOlderThanADayCountsAsExpire
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_source(0)({Position{1}, 1})), "Actual: true");
 }
 
+// Reports an expiry date for each object, as S3 does.
+class ExpiringStore final : public ObjectStore {
+ public:
+  explicit ExpiringStore(std::shared_ptr<ObjectStore> store) : store_(std::move(store)) {}
+
+  std::string get_location() const override { return store_->get_location(); }
+  Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
+    return store_->put_object(key, content, runner);
+  }
+  Result<ObjectPart> get_object(const std::string& key, ByteRange range,
+                                TaskRunner* runner) override {
+    Result<ObjectPart> part = store_->get_object(key, range, runner);
+    if (part) part->lifetime = rule_age + 1h;
+    return part;
+  }
+  Result<std::vector<std::string>> list_keys(const std::string& prefix,
+                                             const std::string& start_after, size_t max_count,
+                                             TaskRunner* runner) override {
+    return store_->list_keys(prefix, start_after, max_count, runner);
+  }
+
+  Duration rule_age = 24h;
+
+ private:
+  std::shared_ptr<ObjectStore> store_;
+};
+
+// The rule omits the time marks, so the one of position 1 outlives its entry.
+TEST_F(PartlyExpiredArchiveTest, KnownIssueLengthenedLifecycleRuleTurnsAnExpiryIntoALoss) {
+  const auto store = std::make_shared<ExpiringStore>(archive_store);
+  archive_store = store;
+  const std::string mark_key = fmt::format("cluster/times/{:012}-{:016x}-{:020}.time",
+                                           (read_wall_time() - 48h) / 1s, replicas[0].log.id, 1);
+  ASSERT_TRUE(store->put_object(mark_key, "", nullptr) && open_replica(0));
+  remove_objects_through({500});
+  expect_trimmed_before(0, {1}, {501});
+  store->rule_age = 30 * 24h;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_source(0)({Position{1}, 1})), "Actual: false");
+}
+
 // Each 500 positions are 30 hours newer than the previous ones, and the last are 10 days old.
 class OldArchiveTest : public SoleCopyTest {
  protected:
@@ -374,20 +414,93 @@ TEST_F(SourceTrimTest, UnreachablePeerIsNotAskedAgainForEachOrphan) {
   stop_replica(2);
 }
 
-// Its archive has the peers' path, on its own disk. A mount that has failed looks the same.
-TEST_F(LastCopyTest, KnownIssueReplacementWithAPrivateArchiveDirectoryIsReady) {
-  options.retention_bytes = kLimitBytes;
-  for (const ReplicaIndex index : {0U, 1U})
-    ASSERT_TRUE(open_replica(index) && archive_through(index, 2000) && wait_for_trim(index, 1000));
-  run_for(200ms);  // The trims end.
-  archive_store = create_directory_store(replicas[2].disk, "/archive", "any");
-  ASSERT_TRUE(open_without_history(2, 2000));
-  run_for(500ms);
+TEST_F(SourceTrimTest, UnreachablePeerIsNotAskedAgainForEachProbeOfAGap) {
+  begin_transfer(/*discarded_log_id=*/0);
+  stop_replica(1);
+  int64_t timeout_count = 0;
+  servers.get_server(1).register_method(kHistoryReadMethod, [&](ByteView) -> Result<Bytes> {
+    // The last orphan is adopted first.
+    timeout_count += replicas[2].history->get_orphaned_position() == Position{2000};
+    return Error{"the call has timed out", ETIMEDOUT};
+  });
+  finish_transfer();
+  ASSERT_TRUE(wait_for_repair(2));
+  EXPECT_LE(timeout_count, 3);
+  stop_replica(2);
+}
+
+// Replica 2 is replaced. Its archive has the peers' path, but on its own disk.
+class PrivateArchiveTest : public LastCopyTest {
+ protected:
+  void SetUp() override {
+    options.retention_bytes = kLimitBytes;
+    for (const ReplicaIndex index : {0U, 1U}) {
+      ASSERT_TRUE(open_replica(index) && archive_through(index, 2000) &&
+                  wait_for_trim(index, 1000));
+    }
+    run_for(200ms);  // The trims end.
+    archive_store = create_directory_store(replicas[2].disk, "/archive", "any");
+  }
+  bool is_ready() const {
+    const History& history = *replicas[2].history;
+    return history.get_lost_count() == history.get_missing_count() &&
+           !history.has_damaged_archive_copy();
+  }
+  void expect_unready_replacement() {
+    ASSERT_TRUE(open_without_history(2, 2000));
+    EXPECT_FALSE(wait_until([&] { return is_ready(); }));
+    EXPECT_THAT(replicas[2].history->describe_unverified_archive(),
+                testing::HasSubstr("mount log.archive_dir"));
+  }
+};
+
+TEST_F(PrivateArchiveTest, ReplacementIsNotReadyUntilItHasThePeersDirectory) {
+  expect_unready_replacement();
   ASSERT_FALSE(get_source(2)({Position{1}, 1}));
-  // Equal counts make a replica ready.
-  const History& history = *replicas[2].history;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(history.get_lost_count(), history.get_missing_count()),
-                          "get_lost_count");
+  for (const std::string& path : archive_disk.list_files()) {
+    ASSERT_TRUE(
+        replicas[2].disk.create_directories(get_parent_path(path)) &&
+        replace_file_atomically(replicas[2].disk, path, *read_whole_file(archive_disk, path)));
+  }
+  ASSERT_TRUE(wait_for_repair(2) && wait_until([&] { return is_ready(); }));
+  EXPECT_EQ(replicas[2].history->describe_unverified_archive(), "");
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {2000}}));
+}
+
+TEST_F(PrivateArchiveTest, ReplacementIsNotReadyWhileOnlyOnePeerRuns) {
+  stop_replica(0);
+  expect_unready_replacement();
+}
+
+TEST_F(PrivateArchiveTest, ReplacementCopiesThePeersArchiveIntoAnEmptyDirectory) {
+  expect_unready_replacement();
+  ASSERT_TRUE(replicas[2].disk.create_directories("/archive/cluster"));
+  ASSERT_TRUE(wait_until([&] { return is_ready(); }));
+  stop_replica(0);
+  stop_replica(1);
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {2000}}));
+}
+
+TEST_F(PrivateArchiveTest, ReplacementIsNotReadyWhileItCannotFillAnEmptyDirectory) {
+  options.archive.directory = "/archive";
+  simulation::SimulatedFileSystem private_disk(scheduler);
+  ASSERT_TRUE(private_disk.create_directories("/archive/cluster"));
+  private_disk.set_open_error(EACCES);
+  archive_store = create_directory_store(private_disk, "/archive", "any");
+  ASSERT_TRUE(open_without_history(2, 2000));
+  EXPECT_FALSE(wait_until([&] { return is_ready(); }));
+  private_disk.set_open_error(0);
+  EXPECT_TRUE(wait_until([&] { return is_ready(); }));
+  stop_replica(0);
+  stop_replica(1);
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {2000}}));
+  stop_replica(2);
+}
+
+TEST_F(PrivateArchiveTest, ReplacementIsReadyWhileNoReplicaHasTheDirectory) {
+  ASSERT_TRUE(remove_recursively(archive_disk, "/archive/cluster"));
+  ASSERT_TRUE(open_without_history(2, 2000));
+  EXPECT_TRUE(wait_until([&] { return is_ready(); }));
 }
 
 class MixedLimitTest : public LastCopyTest {
