@@ -236,13 +236,13 @@ was a violation of safety.
 
 | Seeds | Failure | Cause | Outcome |
 |---|---|---|---|
-| 1646, 18374 | No commit, and no healthy replica names `confirm-disk` | A rebooted peer that received heartbeats but could not register counted as a further log | Fixed: only links in both directions count. 1646 then passed; 18374 has the same symptoms, and was [not confirmed](#seeds-before-release-041) |
+| 1646, 18374 | No commit, and no healthy replica names `confirm-disk` | A rebooted peer that received heartbeats but could not register counted as a further log | Fixed: only links in both directions count. Built with g++ 12, both fail on cd7ae363, and pass on it with only 8471582b applied |
 | 3361, 14094, and 451 of 6541fbda | No commit for 20 s | Every reachable copy of a history entry is damaged. The transfer that the majority needs waits 4 s for each call to a partitioned peer, again and again | That cause was a wrong guess. The real one is [fixed](bugs/gap_voter_never_skipped_later_damage.md) |
 | 3710 | The proxies never find the voters | A removed founder was restarted without end at generation 0. A proxy that hears any replica of its own generation looks for no other | Open, with an expected failure. The simulated operator no longer restarts a removed member |
 | 4987 | The new epoch does not begin | The simulator's own. It waited for a history gap to count as lost while a replica was absent | It repeats no `accept-loss` from such a source |
 | 6631 | 120 s of CPU time | A long run | It passes after 170 s |
 | 6890 | No commit for 20 s | A pending voter with an empty log asks only for a checkpoint. Its only source has none, and waits in its restart for that voter | [Fixed](bugs/empty_replica_waits_for_impossible_checkpoint.md) |
-| 13921 | No fast path for 5 s | A follower's log is full, and its checkpoint is pending | Open, not diagnosed |
+| 13921 | No fast path for 5 s | A follower's log is full, and its checkpoint is pending | [Fixed](bugs/surplus_segments_stopped_extended_log.md) |
 
 Seeds or scenarios caught all 77 seeded bugs on 6541fbda. `complete-before-catching-up` still applied but no longer
 compiled, which the check in CI cannot see. With the method renamed it survived 450 seeds; it now also persists the
