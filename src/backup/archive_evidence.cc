@@ -12,10 +12,16 @@ namespace {
 
 // Returns "" if the replica has used no archive directory.
 std::string read_archive_directory(FileSystem& file_system, const StoredState& stored) {
-  const Result<Bytes> marker = read_whole_file(
-      file_system,
-      join_path(join_path(stored.directory, kHistoryDirectoryName), kArchiveMarkerName));
-  return marker ? *marker : "";
+  const std::string directory = join_path(stored.directory, kHistoryDirectoryName);
+  const Result<Bytes> marker =
+      read_whole_file(file_system, join_path(directory, kArchiveMarkerName));
+  if (!marker) return "";
+  // Only the bounds have a checksum.
+  const Result<HistoryBounds> bounds = read_history_bounds(file_system, directory);
+  if (bounds && !bounds->archive_location.empty() && !bounds->archive_location.starts_with("http"))
+    return get_parent_path(bounds->archive_location);
+  // System calls end a path at a zero byte, so a recursive listing would never end.
+  return marker->find('\0') == Bytes::npos ? *marker : "";
 }
 
 // Only the source's file has the credentials of an object store.

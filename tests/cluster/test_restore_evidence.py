@@ -92,6 +92,8 @@ def test_directory_that_its_archive_has_overtaken_is_incomplete(start_cluster, t
     target = create_target(start_cluster, source)
     arguments = ("--from", directory, "--position", 10)
     assert f"the archive {tmp_path} has its log" in get_refusal(target, *arguments).stderr
+    (directory / "history/archive-directory").write_bytes(bytes(len(str(tmp_path))))
+    assert f"the archive {tmp_path} has its log" in get_refusal(target, *arguments).stderr
     restore_replicas(target, *arguments, ACCEPT_UNCONFIRMED)
 
 
