@@ -103,6 +103,20 @@ inline start_view(r, distance) {
 #define CAN_START(r, distance) \
   (view[r] == r && !HAS(started_views, r) && view[(r + distance) % 3] == r)
 
+#ifdef BUG_LEADER_REFUSES_SEAL
+#define KNOWS_MAJORITY(r) true
+#else
+#define KNOWS_MAJORITY(r) (r != normal_view[r])
+#endif
+
+/* Voter r refuses the committed seal for good, which it may do only after a rollback. */
+#define SEAL_KEY (successor_log & SEALS)
+#define SEAL_VIEW (HAS(successor_log, 1) -> 0 : 1)
+#define SKIPS_SEAL(log) (((log) & SEAL_KEY) == 0 && (log) > SEAL_KEY)
+#define REFUSES_SEAL(r) (successor_log != 0 && \
+  (normal_view[r] == SEAL_VIEW -> SKIPS_SEAL(synced[r]) : \
+   normal_view[r] > SEAL_VIEW && KNOWS_MAJORITY(r) && SKIPS_SEAL(synced[r] | unsynced[r])))
+
 proctype OldVoter(byte r) {
 end:
   do
@@ -120,6 +134,7 @@ end:
     acknowledged[3 * view[r] + r] = synced[r];
     check_commits()
   }
+  :: d_step { REFUSES_SEAL(r) -> assert(false) }
   :: d_step { view[r] < LAST_VIEW -> view[r]++ }
   :: d_step { CAN_START(r, 1) -> start_view(r, 1) }
   :: d_step { CAN_START(r, 2) -> start_view(r, 2) }

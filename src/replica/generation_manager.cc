@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "protocol/membership/membership_change.h"
+#include "protocol/membership/seal_conflict.h"
 
 namespace cidrel {
 namespace {
@@ -373,6 +374,15 @@ Status GenerationManager::adopt_offer(ClockReading now) {
     return {};
   }
   Membership& next = report.membership;
+  // Once the conflicting entry commits, a discovery stops the replica. If a view change drops that
+  // entry, the next offer succeeds.
+  if (const SealConflict conflict =
+          find_seal_conflict(replica_->describe_member(membership_), parameters_.member.name, next);
+      action == Action::kAdopt &&
+      (conflict == SealConflict::kProven ||
+       (conflict == SealConflict::kPossible && replica_->is_log_serving()))) {
+    return {};
+  }
   CIDREL_RETURN_IF_ERROR(
       check_version_support(next.versions, parameters_.member.supported_versions));
   if (!is_member_of(next)) return leave_cluster(next);

@@ -51,12 +51,16 @@ class LineageScenario : public MembershipScenario {
   }
 
   // The rollback leaves no evidence, so the log keeps its ID. Only the stopped learner has the
-  // seal.
-  void roll_back_voters_before_a_seal() {
+  // seal, which follows `view_change_count` view changes that the snapshots lack.
+  void roll_back_voters_before_a_seal(int view_change_count = 0) {
     options_.replica.protocol.trust_rebooted_disks = true;
     verifies_history_ = false;
     start_with_learners(1);
     take_snapshots();
+    for (int count = 0; count < view_change_count; ++count) {
+      move_leadership_to((cluster_->find_leader()->get_index() + 1) % 3);
+      wait_for_convergence();
+    }
     commit_version_change();
     wait_for_convergence();
     for (Host* host : cluster_->get_hosts()) host->crash();
@@ -65,6 +69,28 @@ class LineageScenario : public MembershipScenario {
     cluster_->set_membership(snapshot_membership_);
     for (const HostIndex host : {0, 1, 2}) get_replica(host).start();
     cluster_->get_proxy(0).start();
+  }
+
+  // The learner returns with its seal before any voter learns of a new write's commit. Returns the
+  // number of followers that have adopted the seal.
+  int64_t offer_seal_after_first_commit() {
+    wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
+    const HostIndex leader = cluster_->find_leader()->get_index();
+    get_network().add_rule(
+        {.destinations = get_replica_mask(leader), .types = kMessageTypes<SyncAck>});
+    commit_credits(0, "account", 1);
+    wait_until("the write on every voter", [&] {
+      return std::ranges::all_of(std::array<HostIndex, 3>{0, 1, 2}, [&](HostIndex host) {
+        return get_replica(host).get_status().sync_point ==
+               get_replica(leader).get_status().last_index;
+      });
+    });
+    get_network().add_rule({get_replica_mask(0, 1, 2), get_replica_mask(0, 1, 2)});
+    get_replica(3).start();
+    world_.run_for(2s);
+    return std::ranges::count_if(std::array<HostIndex, 3>{0, 1, 2}, [&](HostIndex host) {
+      return host != leader && get_generation_of(host) > snapshot_membership_.get_generation();
+    });
   }
 
   void expect_stopped_replica(HostIndex host, std::string_view reason) {
@@ -387,15 +413,49 @@ TEST_P(LineageScenario, SealThatTheCommittedEntriesContradictIsNotAdopted) {
   }
 }
 
-// See journal/bugs/seal_recognized_without_hash.md.
-TEST_P(LineageScenario, KnownIssueFollowersThatKnowNoCommitAdoptAContradictingSeal) {
+TEST_P(LineageScenario, FollowersThatKnowNoCommitRefuseASealOfAnEarlierView) {
   roll_back_voters_before_a_seal();
-  commit_credits(0, "account", 1);
-  const HostIndex follower = (cluster_->find_leader()->get_index() + 1) % 3;
-  get_network().add_rule({get_replica_mask(0, 1, 2), get_replica_mask(0, 1, 2)});
+  EXPECT_EQ(offer_seal_after_first_commit(), 0);
+}
+
+TEST_P(LineageScenario, FollowersThatKnowNoCommitRefuseASealOfTheirView) {
+  roll_back_voters_before_a_seal(1);
+  EXPECT_EQ(offer_seal_after_first_commit(), 0);
+}
+
+TEST_P(LineageScenario, ServingVotersRefuseASealUntilTheirConflictingEntryCommits) {
+  roll_back_voters_before_a_seal();
+  wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
+  const RuleId announcement_rule = get_network().add_rule(
+      {.sources = get_replica_mask(3), .drops_calls = true, .is_bidirectional = true});
   get_replica(3).start();
+  // Only the proxy learns of the commit.
+  const RuleId acknowledgement_rule = get_network().add_rule(
+      {.destinations = get_replica_mask(cluster_->find_leader()->get_index()),
+       .types = kMessageTypes<SyncAck>,
+       .action = LinkRule::Action::kHoldUntilRemoval});
+  commit_credits(0, "account", 1);
+  get_network().remove_rule(announcement_rule);
+  world_.run_for(1s);
+  get_network().remove_rule(acknowledgement_rule);
   world_.run_for(2s);
-  const bool is_adopted = get_generation_of(follower) > snapshot_membership_.get_generation();
+  for (const HostIndex host : {0, 1, 2})
+    EXPECT_EQ(get_generation_of(host), snapshot_membership_.get_generation());
+}
+
+// See journal/bugs/seal_recognized_without_hash.md.
+TEST_P(LineageScenario, KnownIssueFollowersThatKnowNoCommitAdoptASealOfALaterView) {
+  roll_back_voters_before_a_seal(6);
+  const int64_t adopter_count = offer_seal_after_first_commit();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(adopter_count, 0), "adopter_count");
+}
+
+TEST_P(LineageScenario, KnownIssueLeaderThatIsCutOffAfterItsFirstCommitAdoptsASeal) {
+  roll_back_voters_before_a_seal();
+  wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
+  const HostIndex leader = cluster_->find_leader()->get_index();
+  EXPECT_EQ(offer_seal_after_first_commit(), 0);
+  const bool is_adopted = get_generation_of(leader) > snapshot_membership_.get_generation();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_adopted), "is_adopted");
 }
 
