@@ -10,12 +10,29 @@
 - **Test:** `LineageScenario.SealThatTheCommittedEntriesContradictIsNotAdopted`.
 - **Wrong guesses:** Ignoring such a seal is not enough. It proves that one log ID has two histories, so the replica stops.
 
-## Followers that do not know of the commit (open)
+## Voters that do not know of the commit (partly open)
 
-- **Found by:** The test above, once an unrelated change had shifted its schedule.
+- **Found by:** The test above, once an unrelated change had shifted its schedule. It now waits until the followers know of the commit.
 - **Symptom:** The seal arrived within a millisecond of five acknowledged writes. Both followers had them, but not their commit, so they adopted the seal and
-  dropped them. Only the leader stopped, with the writes.
-- **Why it is open:** Two cases give a follower the same log and report. In one, its leader has committed the entry at the seal's index. In the other, that leader was
-  deposed first, and a later view has committed an older seal, which the follower must adopt. A `Membership` does not name the view of that commit. A delay would not
-  help, since a leader that stops sends no commit point.
-- **Tests:** The test above assumed that the followers knew of the commit, and now waits for that. `KnownIssueFollowersThatKnowNoCommitAdoptAContradictingSeal` shows the other order.
+  dropped them.
+- **Cause:** Only committed entries were compared with the seal.
+- **Fix:** `find_seal_conflict` looks for an entry at or before the seal's index with a later key. The voter then ignores the seal, as if the message were
+  lost. Once that entry commits, the rule above stops the replica.
+
+| The voter's last normal view | It ignores the seal | Why a genuine seal is not blocked |
+|---|---|---|
+| That of the seal, and the entry is synced | Always | That view's leader syncs nothing after its seal |
+| A later one, as a follower of three voters | Always | It and its leader are a majority that has dropped the seal |
+| A later one, as the leader or with more voters | While its log serves | A view that lacks a committed seal has no majority |
+
+- **Tests:** `FollowersThatKnowNoCommitRefuseASealOfAnEarlierView`, `FollowersThatKnowNoCommitRefuseASealOfTheirView` and
+  `ServingVotersRefuseASealUntilTheirConflictingEntryCommits` each failed on all three seeds without their rule. `SealConflictTest` has the cases that must
+  adopt, and `seal.pml` checks that the first two rules refuse no committed seal.
+- **Wrong guesses:** That the leader always keeps the writes: a proxy can learn of the commit first. That the view of the seal's commit had to be stored:
+  with three voters, a follower's own view is proof enough.
+- **Rejected:** A stop with a reason once the seal's generation serves. Its scenario never reached it, since the adopters fetch only from voters, and none had the seal.
+- **What remains** has two cases with the same log and report, which need opposite answers:
+  - The seal has a later view than the voter. Without a rollback, this voter has missed a view change that dropped its entry, and the next generation may need
+    it. See `KnownIssueFollowersThatKnowNoCommitAdoptASealOfALaterView`.
+  - The third rule's voter has lost its majority. Without a rollback, only a minority has installed its view, and a later view has committed the older seal
+    (`BUG_LEADER_REFUSES_SEAL` in the model). See `KnownIssueLeaderThatIsCutOffAfterItsFirstCommitAdoptsASeal`.
