@@ -32,6 +32,11 @@ DiskStateChecker* InvariantChecker::find_disk_state_checker(const ReplicaHost& h
 void InvariantChecker::check_replica(const ReplicaHost& host) {
   ReplicaRecord& record = get_record(host);
   ReplicaStatus status = host.get_status();
+  // The node reports an earlier view while its accepted loss is not established.
+  if (const ReplicaNode* node = host.get_node(); node && !status.lineage.is_established) {
+    const Replica& replica = node->get_replica();
+    status.last_normal_view = replica.describe_member(host.get_membership()).last_normal_view;
+  }
   if (status.state != record.status.state || status.view != record.status.view ||
       status.is_leader != record.status.is_leader ||
       status.disk_state != record.status.disk_state) {

@@ -183,15 +183,20 @@ bool is_sibling_loss(const LocalMember& own, const MembershipReport& report) {
 // of `serving` and its ancestors.
 bool may_abandon_accepted_loss(const LocalMember& own, const ReportedLog& serving) {
   const View entry_view = own.log.get_point(own.log.get_last_index()).key.view;
+  const uint64_t own_epoch = get_epoch(own.view);
+  const uint64_t serving_epoch = get_epoch(serving.view);
+  const auto other_log_count = std::ranges::count_if(own.lineage.replaced_ids, [&](LogId id) {
+    return id != serving.lineage.id && !serving.lineage.replaces_log(id);
+  });
+  // Each earlier attempt that has failed too has added one epoch and one ID.
+  const uint64_t failed_attempt_count =
+      own.membership.epoch <= serving_epoch && own_epoch > serving_epoch
+          ? own_epoch - serving_epoch - 1
+          : 0;
   return !own.lineage.is_established && !own.lineage.is_renewed &&
-         own.lineage.replaces_log(serving.lineage.id) &&
-         get_epoch(entry_view) <= get_epoch(serving.view) &&
-         get_epoch(entry_view) < get_epoch(own.view) &&
-         std::ranges::all_of(
-             own.lineage.replaced_ids,
-             [&](LogId id) {
-               return id == serving.lineage.id || serving.lineage.replaces_log(id);
-             });
+         own.lineage.replaces_log(serving.lineage.id) && get_epoch(entry_view) <= serving_epoch &&
+         get_epoch(entry_view) < own_epoch &&
+         std::cmp_less_equal(other_log_count, failed_attempt_count);
 }
 
 // An unfinished takeover cannot be joined, but its epoch shows that an earlier one has finished.

@@ -806,20 +806,23 @@ TEST_P(MovedSuccessorScenario, OldVotersJoinOnceTheyReachTheSuccessor) {
 // Replicas 3 and 4 accept a takeover, and do not meet. The previous voters then resume.
 class FailedTakeoverScenario : public LineageScenario {
  protected:
-  void resume_after_failed_takeover() {
+  void resume_after_failed_takeover(uint32_t attempt_count = 1) {
     verifies_history_ = false;
     start_with_learners(3);
     const Membership current = cluster_->get_membership();
-    const Membership forced =
-        *plan_forced_voters(current, {"r3", "r4", "r5"}, current.get_generation() + 1, 1);
-    const LogId log_id = get_replica(0).get_status().lineage.id;
-    const LossPlan plan{
-        .view = Quorums(3).get_next_view_of(0, make_first_view(1, forced.get_generation())),
-        .lineage = {.id = make_log_id(1), .replaced_ids = {log_id}}};
-    cluster_->mark_log_unrelated(plan.lineage.id);
     for (const HostIndex host : {3, 4, 5}) get_network().isolate_hosts(get_replica_mask(host));
-    for (const HostIndex host : {3, 4})
-      ASSERT_TRUE(get_replica(host).force_membership(forced, plan));
+    Membership forced = current;
+    LossPlan plan{.lineage = {.id = get_replica(0).get_status().lineage.id}};
+    for (uint32_t attempt = 1; attempt <= attempt_count; ++attempt) {
+      forced =
+          *plan_forced_voters(forced, {"r3", "r4", "r5"}, forced.get_generation() + 1, attempt);
+      plan.view = Quorums(3).get_next_view_of(0, make_first_view(attempt, forced.get_generation()));
+      plan.lineage.replaced_ids.insert(plan.lineage.replaced_ids.begin(), plan.lineage.id);
+      plan.lineage.id = make_log_id(attempt << 3);
+      cluster_->mark_log_unrelated(plan.lineage.id);
+      for (const HostIndex host : {3, 4})
+        ASSERT_TRUE(get_replica(host).force_membership(forced, plan));
+    }
     cluster_->set_membership(current);
     world_.run_for(5s);
     commit_credits(0, "account", 2);
@@ -850,6 +853,23 @@ TEST_P(FailedTakeoverScenario, ReconnectionOfTheAcceptorsDeposesNobody) {
   resume_after_failed_takeover();
   get_network().remove_all_rules();
   expect_undone_takeover();
+}
+
+TEST_P(FailedTakeoverScenario, TakeoverThatHasFailedThreeTimesIsUndone) {
+  resume_after_failed_takeover(3);
+  get_network().remove_all_rules();
+  expect_undone_takeover();
+}
+
+TEST_P(FailedTakeoverScenario, SourceOfTwoFailedTakeoversDoesNotOutrankALongerLog) {
+  resume_after_failed_takeover(2);
+  world_.run_for(1s);
+  const LogHashSource read_log_hash = [](ReplicaIndex, LogIndex) { return Hash128(); };
+  const Result<LossPlan> plan = plan_loss_acceptance(
+      {get_replica(3).get_status(), get_replica(1).get_status(), std::nullopt}, 1, read_log_hash);
+  ASSERT_TRUE(plan) << plan.get_error().message;
+  EXPECT_EQ(Quorums(3).get_leader(plan->view), 1);
+  EXPECT_EQ(plan->commit_point, get_replica(1).get_status().commit_point);
 }
 
 TEST_P(FailedTakeoverScenario, AcceptorsWaitForPreviousVotersThatStartWithThem) {
