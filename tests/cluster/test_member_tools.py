@@ -46,8 +46,9 @@ def test_damaged_logs_are_salvaged_after_a_change_of_voters(start_cluster):
 
 def test_reload_needs_a_majority_of_the_voters(start_cluster):
     cluster = start_with_learners(start_cluster, 3)
-    for name in "proxy-1", *list_names(1, 2):
-        cluster.stop_node(name)
+    cluster.stop_node("proxy-1")
+    # A shutdown record could make replica-1 wait for replica-2.
+    cluster.kill_nodes(*list_names(1, 2))
     assert "no majority" in cluster.run_with_config("reload", check=False).stderr
     for name in list_names(3, 4, 5):
         cluster.stop_node(name)
