@@ -32,7 +32,11 @@ def test_wrong_passwords_from_the_same_address_do_not_delay_a_login(start_cluste
         for client in clients:
             with client.makefile("rb", buffering=0) as replies:
                 assert replies.readline().startswith(b"-NOAUTH")
-        assert stack.enter_context(RespClient(port)).call_command("AUTH", "right") == "OK"
+        login = stack.enter_context(RespClient(port))
+        login.send_command("AUTH", "right")
+        if login.has_ended():
+            raise KnownIssue("the login waited until the proxy closed its connection")
+        assert login.read_reply() == "OK"
         refusal_count = len(select.select(clients, [], [], 0)[0])
         if refusal_count > 5:
             raise KnownIssue(f"the login waited for the hashes of {refusal_count} wrong passwords")
