@@ -8,3 +8,13 @@
   slot.
 - **Cost:** One datagram for each silent member in 0.5 s.
 - **Test:** `test_emptied_founders_learn_of_their_standby`. It fails with release 0.4.0.
+
+## Founders that start together
+
+- **Found by:** That test, once its nodes' threads were delayed at random. It then also failed without delays, if the founders started
+  4 s after their loss.
+- **Cause:** A node took an offer only until a member had agreed with it. Emptied founders agree with each other on generation 0, so
+  the learner's offer had to arrive before the second one started.
+- **Fix:** A replica in generation 0 that reports no log takes offers too. The rules for adopting one are unchanged.
+- **Test:** The same test now pauses the learner while the founders start. It fails without the fix.
+- **Wrong guess:** That the founders answer the learner's announcements, so that it sends them no offer.

@@ -373,7 +373,14 @@ class NodeRuntime::Implementation {
     return encode_discovery_answer(report ? *report : MembershipReport{copy_membership()});
   }
 
-  // On a thread of the RPC server. A node that a member has ever agreed with needs no offer.
+  // A member's agreement confirms this node's Membership, but emptied founders agree on a guess.
+  bool needs_offer() const {
+    return gate_->get_agreement_time() == MonotonicTime::min() ||
+           (kind_ == NodeKind::kReplica && gate_->get_membership().get_generation() == 0 &&
+            gate_->make_report().log.lineage.id == LogId{});
+  }
+
+  // On a thread of the RPC server.
   Result<Bytes> receive_offer(ByteView request) {
     const Result<Membership> successor = decode_membership_offer(request, kRemovedReceiverName);
     CIDREL_ASSIGN_OR_RETURN(Membership membership,
@@ -382,8 +389,7 @@ class NodeRuntime::Implementation {
                                   .is_unsolicited = true,
                                   .is_for_removed_member = successor.is_ok()};
     CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(*loop_, kAdminTimeout, [this, report] {
-      if (report.is_for_removed_member ? kind_ == NodeKind::kReplica
-                                       : gate_->get_agreement_time() == MonotonicTime::min())
+      if (report.is_for_removed_member ? kind_ == NodeKind::kReplica : needs_offer())
         handle_announcement(report);
       return Status();
     }));

@@ -248,9 +248,13 @@ def test_emptied_founders_learn_of_their_standby(start_cluster):
     wait_until(lambda: cluster.get_node_status("replica-3")["commit_position"] == 10)
     cluster.kill_nodes(*list_names(0, 1, 2))
     drop_tables(cluster, ["replica-3"])
+    # The founders agree with each other before the learner's first offer.
+    cluster.signal_node("replica-3", signal.SIGSTOP)
     for name in list_names(0, 1, 2):
         shutil.rmtree(cluster.get_data_directory(name))
         cluster.start_node(name)
+    time.sleep(DISCOVERY_SECONDS)
+    cluster.signal_node("replica-3", signal.SIGCONT)
     wait_until(lambda: all(cluster.get_node_status(name)["generation"] == 1
                            for name in list_names(0, 1, 2)))
     assert "replica-3" in cluster.run_with_config("accept-loss", check=False).stderr
