@@ -102,8 +102,10 @@ def test_invalid_listing_with_status_200_is_retried(start_archiving_cluster, sto
 
 
 def test_three_readers_download_at_most_twice_what_they_read(start_archiving_cluster, store):
+    # A replica that stalls for the leader timeout loses its readers to one with an empty cache.
     cluster = start_archiving_cluster("--replicas", 3, "--proxies", 1,
-                                      "--set", "log.retention_bytes=16000000")
+                                      "--set", "log.retention_bytes=16000000",
+                                      "--set", "protocol.leader_timeout_ms=60000")
     for first in range(1, 28000, 2000):
         append_entries(cluster, first, first + 1999)
     wait_for_trim(cluster, 14000)
