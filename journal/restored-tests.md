@@ -120,11 +120,11 @@ Each had failed while the host stole much of the CPU, or two suites shared one d
 
 | Test | Cause | Change |
 |---|---|---|
-| Scenario 18 with a million commands, whose load took 45 s instead of under 30 s | The test paced its load by 1,000 requests for metrics in sequence, so the stalls of five event loops added up. Those were 65% of the load's time. Stalls also make the leader skip commands, which the test then tops up: by 26% in the failed run. In the runs that were measured, no proxy was blocked and the leader kept up | None remains; see below |
+| Scenario 18 with a million commands, whose load took 45 s instead of under 30 s | The test paced its load by 1,000 requests for metrics in sequence, so the stalls of five event loops added up. Those were 65% of the load's time. Stalls also make the leader skip commands, which the test then tops up: by 26% in the failed run. In the runs that were measured, no proxy was blocked and the leader kept up | [Four wrong assumptions of the test](bugs/million_command_load_failed.md) |
 | `failover-pause` under TSan, with 192 errors | A proxy refuses commands after 1 s without a quorum. The host stole 21 cores, the failover took 0.93 s, and two proxies waited up to 1 s for a core. They share one scheduling group with the load generator | The three failover profiles assert a duration, so they have the mark `exclusive` now |
 | `test_promises_hold_during_faults`, seed 2, twice in the same 80 s | Starts of damaged replicas took 15 and 58 s on the shared disk. One then had a current log, and executed it from index 0. That pauses while too many checkpoints are pending, which is the likely cause of its lag; no metric was kept | None. It passed 11 runs under load |
 | The window test of `test_restore_damage.py` | Its 60 s include about 400 commits in sequence, so it fails once a commit takes 150 ms. That replica had needed 13 s to start | None. The wait took 9 s at a load average of 300, and 20 runs passed |
-| `test_three_readers_download_at_most_twice_what_they_read`, once under TSan | Its setup got `TIMEOUT` after 1.4 s without a quorum, during view changes at a load average over 100. Every setup that does not retry is exposed alike | None. A retry could reorder its positions, and a longer timeout would change the prefetch that it measures |
+| `test_three_readers_download_at_most_twice_what_they_read`, once under TSan | Its setup got `TIMEOUT` after 1.4 s without a quorum, during view changes at a load average over 100. Every setup that does not retry is exposed alike | [A longer leader timeout](bugs/stalled_replica_doubles_archive_downloads.md). A retry could reorder its positions, and a longer request timeout would change the prefetch that it measures |
 | `test_restore_ends_before_a_write_that_the_follower_has_missed`, once | Its cut-off follower must store a later batch before its leader timeout. A delay of 2 s after the partition gave the same failure | The setup has a leader timeout of 60 s, and passes with that delay. The assertions are unchanged |
 | `test_final_reuse_of_an_expired_lost_id_is_not_dropped_silently`, once | It assumed one run of request IDs, and found several. Why is not established | It damages the oldest run. The assertions are unchanged. That case was not reproduced |
 | `test_reload_does_not_quote_the_password_of_a_misplaced_url`, always | A URL in `log.archive_dir` now has its own error, which quotes no value | That case expects the new error, and still no password |
@@ -136,7 +136,7 @@ A second model read the change of the marks, and found the assertions, limits an
 Asking the five replicas of scenario 18 at once was tried, and undone. With every node paused for about 30% of the time, the load took 18 s
 instead of 28 s. But the faster load made the proxies split bursts. In three runs, the busiest replica then read 1.7 to 23 GB, and the old leader's catch-up took
 4 to 38 s. In two runs with the original pace, it read 0.8 and 1.6 GB, and the catch-up took 2 s. In CI, on a saturated disk, that catch-up had not ended after 122 s.
-The three runs had three different builds. Why the peers read up to 50 times the log is not established.
+The three runs had three different builds. The reads had [another cause](bugs/page_read_scans_between_distant_payloads.md), and the requests overlap again.
 
 The random seeds still have no former voters that renew beside serving ones. The host was too busy to sweep such a fault over enough seeds.
 

@@ -7,8 +7,10 @@ Every command is checked in the log, and retried. Most retries read the disk on 
 takes minutes, so CIDREL_RETRY_STRIDE=N retries only every N-th burst.
 """
 
+import concurrent.futures
 import contextlib
 import datetime
+import functools
 import json
 import os
 import re
@@ -28,12 +30,14 @@ BURST_SIZE = 250
 BURSTS_PER_STEP = 20
 LOAD_PROXY_COUNT = 3
 LEADER_TIMEOUT_SECONDS = 30
+MAX_WINDOW_BYTES = 1 << 30
 CREDIT_REPLY = re.compile(rb"\*4\r\n:(\d+)\r\n\$2\r\nok\r\n:1\r\n:0\r\n")
 LOG_ENTRY = re.compile(rb":(\d+)\r\n\*6\r\n\$13\r\nLEDGER.CREDIT\r\n\$36\r\n(\d+)\r\n")
 CREDIT_REPLY_END = b"$2\r\nok\r\n:1\r\n:0\r\n"
 RETRY_STRIDE = int(os.environ.get("CIDREL_RETRY_STRIDE", 1))
 LEADER = "replica-0"
 FOLLOWERS = [f"replica-{index}" for index in range(1, 5)]
+REPLICAS = [LEADER, *FOLLOWERS]
 PROXIES = [f"proxy-{index}" for index in range(LOAD_PROXY_COUNT + 1)]
 
 
@@ -82,12 +86,19 @@ class Scenario:
     def __init__(self, cluster, exit_stack, ordering, *options):
         self.cluster = cluster
         self.exit_stack = exit_stack
+        # Two steps have pending checks, one for each replica and each proxy of the load.
+        self.executor = exit_stack.enter_context(
+            concurrent.futures.ThreadPoolExecutor(2 * (len(REPLICAS) + LOAD_PROXY_COUNT)))
+        self.has_quorum = True
+        self.blocked_proxy_indexes = set()
+        self.proxy_indexes = []  # Of each burst.
         self.clients = []
         self.replies = []
         settings = {
             "ordering": ordering, "protocol.fixed_hold_us": 1_000_000,
             "protocol.leader_timeout_ms": LEADER_TIMEOUT_SECONDS * 1000,
-            "protocol.max_uncommitted_bytes": 1 << 30, "protocol.max_in_flight_bytes": 1 << 30,
+            "protocol.max_uncommitted_bytes": 1 << 30,
+            "protocol.max_in_flight_bytes": MAX_WINDOW_BYTES,
             "proxy.max_queued_bytes": 2 << 30, "proxy.request_timeout_ms": 600_000}
         cluster.start("--enable-faults", "--proxies", len(PROXIES), *options,
                       *(f"--set={key}={value}" for key, value in settings.items()))
@@ -98,9 +109,13 @@ class Scenario:
         cluster.start_node(PROXIES[-1])
         cluster.config_path.write_text(config)
         cluster.wait_until_ready()
+        # A disk stall during the start can make the first leader resign.
+        cluster.run_with_config("transfer-leader", LEADER)
+        cluster.wait_until_ready()
         assert cluster.wait_for_leader() == LEADER
         for index in range(len(PROXIES)):
             assert self.connect_client(index).call_command("LOG.TAIL") == 0
+        self.setup_log_sizes = {name: len(cluster.read_log(name)) for name in REPLICAS}
 
     def connect_client(self, proxy_index):
         client = RespClient(self.cluster.get_client_port(proxy_index))
@@ -108,18 +123,50 @@ class Scenario:
         return self.exit_stack.enter_context(client)
 
     def list_event_times(self, node, event):
-        records = [json.loads(line) for line in self.cluster.read_log(node).splitlines()]
+        """Omits the events of the setup."""
+        log = self.cluster.read_log(node)
+        start_offset = log.rfind("\n", 0, self.setup_log_sizes[node]) + 1
+        records = [json.loads(line) for line in log[start_offset:].splitlines()]
         return [datetime.datetime.fromisoformat(record["time"]).timestamp()
                 for record in records if record["event"] == event]
 
     def send_bursts(self, burst_count):
+        """Each step's checks overlap each other and the next step, so that stalls do not add up."""
+        checks = []
         for _ in range(burst_count):
             burst_index = len(self.clients)
-            self.clients.append(self.connect_client(burst_index % LOAD_PROXY_COUNT))
+            candidates = sorted(set(range(LOAD_PROXY_COUNT)) - self.blocked_proxy_indexes)
+            assert candidates, "every proxy has reduced its window"
+            self.proxy_indexes.append(candidates[burst_index % len(candidates)])
+            self.clients.append(self.connect_client(self.proxy_indexes[-1]))
             self.clients[-1].send_bytes(encode_burst(burst_index))
             if burst_index % BURSTS_PER_STEP == 0:
-                for name in [LEADER, *FOLLOWERS]:
-                    wait_until(lambda: self.has_room_for_step(name))
+                previous_checks, checks = checks, self.start_checks()
+                for check in previous_checks:
+                    check.result()
+        for check in checks:
+            check.result()
+
+    def start_checks(self):
+        """Returns futures that finish once each node can take another step of the load."""
+        return [
+            *(self.executor.submit(self.check_proxy, index) for index in range(LOAD_PROXY_COUNT)),
+            *(self.executor.submit(wait_until, functools.partial(self.has_room_for_step, name))
+              for name in (REPLICAS if self.has_quorum else [LEADER, *FOLLOWERS[:2]]))]
+
+    def check_proxy(self, proxy_index):
+        """Waits until the proxy has accepted the earlier connections, and polled their sockets.
+
+        A stalled proxy's backlog would reach the leader at once, whose write-ahead log may refuse
+        it. After that or a reordered datagram, the proxy can reduce its window to what is in
+        flight. Without a quorum it then submits nothing more, so the others get the later bursts.
+        """
+        with RespClient(self.cluster.get_client_port(proxy_index)) as client:
+            client.socket.settimeout(300)
+            assert client.call_command("PING") == "PONG"
+        if not self.has_quorum and self.cluster.get_metric(
+                PROXIES[proxy_index], "proxy_window_bytes") < MAX_WINDOW_BYTES / 2:
+            self.blocked_proxy_indexes.add(proxy_index)
 
     def has_room_for_step(self, name):
         """Five replicas share one disk, and a batch that outruns a follower's disk gets no vote.
@@ -134,6 +181,7 @@ class Scenario:
         """Replicas 1 and 2 are cut off from the leader, and 3 and 4 from every node."""
         for name in FOLLOWERS[2:]:
             self.cluster.inject_fault("network", "all", name, "--loss", 1)
+        self.has_quorum = False
         self.cluster.inject_fault("partition", LEADER, ",".join(FOLLOWERS))
         self.send_bursts(COMMAND_COUNT // BURST_SIZE)
         # A proxy may have split a burst, whose remainder then waits in the proxy.
@@ -181,15 +229,18 @@ class Scenario:
         assert [logged_ids[position] for position in positions] == list(range(write_count - 1))
         retried_indexes = range(0, len(self.clients), RETRY_STRIDE)
         for burst_index in retried_indexes:
-            self.clients[burst_index - 1].send_bytes(encode_burst(burst_index))
+            self.clients[burst_index].close()
+            self.clients[burst_index] = self.connect_client(
+                (self.proxy_indexes[burst_index] + 1) % LOAD_PROXY_COUNT)
+            self.clients[burst_index].send_bytes(encode_burst(burst_index))
         for burst_index in retried_indexes:
-            assert read_burst_replies(self.clients[burst_index - 1]) == self.replies[burst_index]
+            assert read_burst_replies(self.clients[burst_index]) == self.replies[burst_index]
         assert self.clients[0].call_command("LOG.TAIL") == write_count
 
         def get_final_states():
             statuses = self.cluster.get_status()
             return {(statuses[name].get("commit_position"), statuses[name].get("state_hash"))
-                    for name in [LEADER, *FOLLOWERS]}
+                    for name in REPLICAS}
 
         wait_until(lambda: len(states := get_final_states()) == 1 and
                    states.pop()[0] == write_count)
@@ -237,7 +288,7 @@ def test_s18_deposed_leader_rolls_back_without_a_restart(start_scenario):
     print(f"the rollback takes at most {(end_time - start_time) * 1000:.0f} ms, and ends "
           f"{(end_time - deposition_time) * 1000:.0f} ms after the leader learns of the new view")
     scenario.check_single_effects()
-    assert len(scenario.list_event_times(LEADER, "node_started")) == 1
+    assert not scenario.list_event_times(LEADER, "node_started")
 
 
 def test_s19_view_change_rebuilds_fast_commits_from_unsynced_logs(start_scenario):
