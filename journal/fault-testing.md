@@ -396,7 +396,8 @@ reached: a seed takes 1.5 CPU-seconds, and the machine was saturated.
 These builds used clang. A seed's schedule depends on the compiler as well as on the code: with clang, five seeds that failed on cd7ae363
 pass on that commit. So an old seed that passes proves nothing about its fix, and the scenario of each fix is the evidence.
 Seeds 451, 3710, 7809, 9318, 13921, 18374, 98969, 200715, 201675, 207067, 208732, 319102, 2000045, 2000106, 2000427 and 2000694
-all pass on 302f287d. Seeds 7809 and 9318 were never diagnosed.
+all pass on 302f287d. Seeds 7809 and 9318 were never diagnosed. On 605a0833, they and 13921 pass with clang, as do 40 other seeds with
+the configuration of each.
 
 | Seed | Failure | Cause | Fix |
 |---|---|---|---|

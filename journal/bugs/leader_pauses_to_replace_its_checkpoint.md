@@ -9,5 +9,6 @@
   of `transfer-leader` and of a shutdown, delayed a failover by a stall timeout, and did not count toward replacing a leader that cannot commit.
 - **What remains:** A leader without a current follower, or one that is elected again before its repair ends, pauses as before.
   Heartbeats do not report the damage, so two damaged replicas can pass the role to each other although a third is intact.
+  `KnownIssueSecondLeadershipOfADamagedReplicaPausesExecution` shows the pause of a second leadership, in 30 of 30 seeds.
 - **Tests:** `LeaderHandsOverBeforeItPausesToReplaceItsCheckpoint`, which failed in both seeds without the change,
   `LeadershipStopsMovingIfEveryReplicaMustReplaceItsCheckpoint` and `AnnouncesThePauseOfAReplacementUntilTheDamageIsRepaired`.

@@ -130,6 +130,33 @@ TEST_P(HandoverScenario, LeadershipStopsMovingIfEveryReplicaMustReplaceItsCheckp
   EXPECT_LE(cluster_->get_view_count(), 4u);
 }
 
+TEST_P(HandoverScenario, KnownIssueSecondLeadershipOfADamagedReplicaPausesExecution) {
+  options_.replica_count = 3;
+  // The first round of the replacement outlasts both view changes.
+  options_.replica.storage.transfer.bytes_per_second = 6000;
+  verifies_history_ = false;
+  start_cluster();
+  commit_credits(0, "alice", 300);
+  world_.run_for(1s);
+  // While replica 2 is down, each handover has one possible successor.
+  get_replica(2).crash();
+  world_.run_for(300ms);
+  damage_request_id_files(0, 300);
+  ReplicaHost& successor = wait_for_leader_after(View{});
+  wait_until("replica 0 to follow", [&] { return get_replica(0).is_normal(); });
+  world_.run_for(100ms);
+  ASSERT_TRUE(successor.transfer_leadership(std::nullopt));
+  wait_until("replica 0 to lead again", [&] { return get_replica(0).get_status().is_leader; });
+  get_replica(2).start();
+  wait_until("replica 2 to follow", [&] { return get_replica(2).is_normal(); });
+  // The checkpoint that is being copied becomes outdated.
+  commit_credits(0, "alice", 1);
+
+  ASSERT_EQ(count_probe_hits("scrubber.execution_paused"), 0u);
+  wait_until("a pause", [&] { return count_probe_hits("scrubber.execution_paused") > 0; }, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_replica(0).get_status().is_leader), "is_leader");
+}
+
 TEST_P(HandoverScenario, TransferAndRestartUnderLoadTakeOneViewEachAndEndReady) {
   options_.replica_count = 3;
   start_loaded_cluster();
