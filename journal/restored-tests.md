@@ -130,6 +130,18 @@ Each had failed while the host stole much of the CPU, or two suites shared one d
 | `test_reload_does_not_quote_the_password_of_a_misplaced_url`, always | A URL in `log.archive_dir` now has its own error, which quotes no value | That case expects the new error, and still no password |
 | `test_founder_of_a_grown_cluster_does_not_confirm_its_whole_log`, under injected delays | It needs the founder as its leader, and a stall of 0.6 s after the change of voters replaced that leader | Its leader is never suspected. The assertions are unchanged |
 | `test_directory_with_a_gap_is_incomplete`, under injected delays | Its follower stopped cleanly while the leader stalled. Its shutdown record then named only the other follower, which the test stops for good. Pausing the leader gave the same failure | The follower is killed, which leaves no record. With that pause, three runs passed, and each reached the assertion about the gap |
+| `test_reload_needs_a_majority_of_the_voters`, with a peer paused during each clean stop | The same shutdown record | Its two voters are killed. The assertions are unchanged |
+| `test_emptied_founders_learn_of_their_standby`, under injected delays | [A bug](bugs/empty_founders_ignore_standby.md) | The test now forces the order that failed |
+| `test_replica_that_missed_an_election_reports_its_catch_up`, once | Its checkpoint had 15 KB, so the state that it polls for lasted 0.1 s. A delay of 3 s before the first poll failed three of three runs | 50,000 further request IDs prolong the transfer, and those three runs pass. The assertion is unchanged |
+| `test_wrong_passwords_from_the_same_address_do_not_delay_a_login`, an expected failure, once | On a starved host, the login waited 30 s behind the wrong passwords, and the proxy closed its connection | That outcome counts as the known issue too |
+
+A second model read the changes of the two restore tests, and found them as strict.
+
+The injected delays stopped random threads of the nodes for 20 to 350 ms. A replica that has not heard a peer for 300 ms omits it from its shutdown record,
+also if its own loop has stalled. With such a stall forced, these tests still fail, and are unchanged: `test_old_copy_waits_for_the_replica_with_the_write`,
+`test_wal_truncated_before_a_loss_outranks_the_abandoned_log`, `test_takeover_refuses_a_voter_that_awaits_its_shutdown_peer` and
+`test_planned_reboots_of_a_bare_majority_need_no_operator`. The last one also failed once under the random delays. A replica could instead wait
+briefly for fresh heartbeats before it writes the record; that was not tried.
 
 A second model read the change of the marks, and found the assertions, limits and workloads unchanged.
 

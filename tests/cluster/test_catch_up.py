@@ -36,12 +36,12 @@ def test_lagging_follower_is_not_ready_and_needs_no_checkpoint(start_cluster):
 
 @pytest.mark.release_only
 def test_replica_that_missed_an_election_reports_its_catch_up(start_cluster):
-    # The transfer cannot end within the test.
     cluster = start_cluster(*SMALL_LOG, "--replicas", 3, "--set", "wal.catch_up_bytes=0",
                             "--set", "transfer.bytes_per_second=262144",
                             "--set", "log.backfill_bytes_per_second=65536")
     name = cluster.list_followers()[0]
     cluster.stop_node(name)
+    append_entries(cluster, 50_000)  # The transfer of their request IDs takes several seconds.
     client = cluster.connect_client()
     for number in range(400):
         client.execute_command("LOG.APPEND", number, os.urandom(60_000))
