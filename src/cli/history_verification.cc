@@ -28,20 +28,34 @@ Result<Bytes> call_voter(AdminClient& client, const NodeConfig& voter, LogId log
                                       kVerificationCallTimeout);
 }
 
+// Returns the voter's shortage of disk space or memory as the end of a message, or "".
+std::string fetch_shortage_suffix(AdminClient& client, const NodeConfig& voter) {
+  const std::string shortage =
+      fetch_node_statuses(client, {voter}).front().value("space_shortage", "");
+  return shortage.empty() ? "" : "; " + shortage;
+}
+
 // Returns once a checkpoint and the history's segments cover the entries through `index`.
 Status wait_for_checkpoint(AdminClient& client, const NodeConfig& voter, LogId log_id,
                            LogIndex index) {
   const uint64_t lease_id = generate_random_integer();
   const MonotonicTime deadline = read_monotonic_time() + kCheckpointTimeout;
+  MonotonicTime report_time = read_monotonic_time() + kVerificationReportInterval;
   for (;; std::this_thread::sleep_for(kCheckpointPollInterval)) {
     const Result<Bytes> manifest =
         call_voter(client, voter, log_id, PinCheckpointRequest::kMethod, kTransferVersion,
                    PinCheckpointRequest{lease_id, index, /*requests_checkpoint=*/true});
     if (manifest) break;
     if (manifest.get_error().error_number != EAGAIN) return manifest.get_error();
-    if (read_monotonic_time() > deadline) {
-      return make_error("it has written no checkpoint within {} s: {}", kCheckpointTimeout / 1s,
-                        manifest.get_error().message);
+    const MonotonicTime now = read_monotonic_time();
+    if (now > deadline) {
+      return make_error("it has written no checkpoint within {} s: {}{}", kCheckpointTimeout / 1s,
+                        manifest.get_error().message, fetch_shortage_suffix(client, voter));
+    }
+    if (now >= report_time) {
+      report_time = now + kVerificationReportInterval;
+      fmt::print(stderr, "waiting for {}: it has yet to write a checkpoint{}\n", voter.name,
+                 fetch_shortage_suffix(client, voter));
     }
   }
   // Otherwise the lease expires.

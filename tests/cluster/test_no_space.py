@@ -3,11 +3,14 @@
 import itertools
 import os
 import shutil
+import signal
+import subprocess
 
 import pytest
 import redis
 
-from harness import run_command, wait_until
+from harness import BINARY, run_command, wait_until
+from test_known_deployment_issues import KnownIssue
 
 SMALL_CLUSTER = ("--replicas", 3, "--proxies", 1)
 UNREACHABLE_RESERVE = 2**59
@@ -94,6 +97,54 @@ def test_writes_fill_the_disk_and_resume_when_space_returns(small_disk_cluster):
 
     padding_file.unlink()
     assert wait_until(lambda: try_credit(client, "later"))[1:] == [b"ok", 10, 0]
+
+
+@pytest.fixture
+def full_disk_removal(small_disk_cluster):
+    """A running `member remove` of the only learner, and the file that fills the voter's disk."""
+    cluster = small_disk_cluster
+    cluster.start("--replicas", 1, "--proxies", 1)
+    cluster.run_with_directory("add-replica")
+    cluster.wait_until_ready()
+    # No checkpoint may cover the credit. The restart drops the learner's request for one, and the
+    # pause hides the shrinking space.
+    cluster.stop_node("replica-0")
+    cluster.start_node("replica-0")
+    cluster.wait_until_ready()
+    assert try_credit(cluster.connect_client(), "committed")
+    padding_file = cluster.directory / "data/padding_file"
+    cluster.signal_node("replica-0", signal.SIGSTOP)
+    with padding_file.open("wb", buffering=0) as file, pytest.raises(OSError, match="No space"):
+        while True:
+            file.write(bytes(1 << 20))
+    cluster.signal_node("replica-0", signal.SIGCONT)
+    wait_until(lambda: "space_shortage" in cluster.get_node_status("replica-0"))
+    command = [BINARY, "member", "remove", "--config", cluster.config_path, "replica-1"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as removal:
+        yield removal, padding_file
+        removal.kill()
+
+
+def reports_full_disk(removal):
+    return any("replica-0" in line and "checkpoint; disk has" in line for line in removal.stderr)
+
+
+@pytest.mark.release_only
+def test_removal_names_a_full_disk_and_ends_when_space_returns(full_disk_removal):
+    removal, padding_file = full_disk_removal
+    assert reports_full_disk(removal)
+    padding_file.unlink()
+    errors = removal.stderr.read()
+    assert removal.wait() == 0, errors
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the voter must write a checkpoint")
+def test_removal_needs_no_space_on_the_voter(full_disk_removal):
+    removal, _ = full_disk_removal
+    if reports_full_disk(removal):
+        raise KnownIssue("the removal waits for space")
+    assert removal.wait() == 0
 
 
 @pytest.mark.release_only
