@@ -15,3 +15,5 @@
   took 34 to 43 s.
 - **Wrong guesses:** That a stalled proxy, or four cores for all nodes, sufficed. Both passed in under 10 s. Then that the first cause was the only one of its symptom:
   2 of 7 whole runs still failed.
+- **Result:** At load averages of 40 to 170, two at a time, 11 of 12 whole runs passed. The other reached its million after about 60 s, which is too late.
+  Two of its proxies had reduced their windows, and it had 8,388 batches instead of about 2,500. Why it was that slow is not established.
