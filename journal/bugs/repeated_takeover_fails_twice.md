@@ -11,7 +11,10 @@
 - **Fix:** An acceptor may list one unknown ID for each epoch between the serving one and its own, unless its membership shows that one of them has served. It
   must still hold no entry of a later epoch. While its log is not established, its status reports the highest view of the last epoch that has served as
   `last_normal_view`. So the plan and every check rank it alike. The simulator's checkers still get the stored view.
+- **Wrong guess:** That a failed attempt adds no entry. A second tester (a model) showed that its source orders clients' writes, so only a committed entry now
+  proves that an epoch has served.
 - **Rejected:** Omitting the failed attempt's ID from the plan. A majority may have established that log unseen, and must then join the new one.
 - **Limits:** A lineage lists 16 IDs, so the 17th failed attempt in a row no longer names the serving log. Among logs with the same commit point, the plan still prefers
   the earlier source to one with more unconfirmed entries, and lists those as given up.
-- **Tests:** `TakeoverThatHasFailedThreeTimesIsUndone` and `SourceOfTwoFailedTakeoversDoesNotOutrankALongerLog`.
+- **Tests:** `TakeoverThatHasFailedThreeTimesIsUndone`, `SourceOfTwoFailedTakeoversDoesNotOutrankALongerLog` and
+  `UncommittedWriteOfAFailedLossDoesNotRaiseTheRankOfItsSource`, which each failed without their fix.

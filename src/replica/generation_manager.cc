@@ -172,10 +172,10 @@ void GenerationManager::report_metrics(MetricSink& sink) const {
 
 ReplicaStatus GenerationManager::get_status() const {
   ReplicaStatus status = replica_->get_status();
-  // Each failed accept-loss raises the epoch of its source, but adds no entry. The next one must
+  // Each failed accept-loss raises the epoch of its source, but commits nothing. The next one must
   // rank that log in the last epoch that has served, where other logs may have grown.
   if (status.lineage.id != LogId{} && !status.lineage.is_established) {
-    const View entry_view = replica_->get_log().get_point(status.last_index).key.view;
+    const View entry_view = replica_->get_log().get_point(status.commit_point).key.view;
     const uint64_t served_epoch = std::max(membership_.epoch, get_epoch(entry_view));
     status.last_normal_view =
         std::min(status.last_normal_view, View{make_first_view(served_epoch + 1, 0).value - 1});

@@ -907,6 +907,43 @@ TEST_P(FailedTakeoverScenario, AcceptorsFinishItWhileThePreviousVotersAreDown) {
   wait_for_new_log();
 }
 
+TEST_P(LineageScenario, UncommittedWriteOfAFailedLossDoesNotRaiseTheRankOfItsSource) {
+  verifies_history_ = false;
+  start_with_learners(0);
+  get_replica(0).crash();
+  commit_credits(0, "account", 2);
+  world_.run_for(300ms);
+  const ReplicaStatus longer = get_replica(1).get_status();
+  for (const HostIndex host : {1, 2}) get_replica(host).wipe_disk();
+  get_network().add_rule({.sources = get_replica_mask(0, 1, 2),
+                          .destinations = get_replica_mask(0, 1, 2),
+                          .drops_calls = true});
+  cluster_->start_all();
+  world_.run_for(1s);
+  LossPlan failed{.lineage = {.id = longer.lineage.id}};
+  for (const uint64_t epoch : {1, 2}) {
+    failed.view = Quorums(3).get_next_view_of(0, make_first_view(epoch, 0));
+    failed.lineage.add_replaced_log(std::exchange(failed.lineage.id, make_log_id(epoch << 3)));
+    cluster_->mark_log_unrelated(failed.lineage.id);
+    for (const HostIndex host : {0, 1, 2}) ASSERT_TRUE(get_replica(host).accept_loss(failed));
+    world_.run_for(100ms);
+  }
+  const LogIndex last_index = get_replica(0).get_status().last_index;
+  cluster_->get_proxy(0).crash();
+  cluster_->get_proxy(0).start();
+  wait_until("an uncommitted entry", [&] {
+    send_command(0, {"LEDGER.CREDIT", "uncommitted", "account", "1"});
+    world_.run_for(200ms);
+    return get_replica(0).get_status().last_index > last_index;
+  });
+
+  const Result<LossPlan> plan =
+      plan_loss_acceptance({get_replica(0).get_status(), longer, std::nullopt}, 1,
+                           [](ReplicaIndex replica, LogIndex) { return Hash128{.low = replica}; });
+  ASSERT_TRUE(plan) << plan.get_error().message;
+  EXPECT_EQ(Quorums(3).get_leader(plan->view), 1);
+}
+
 TEST_P(LineageScenario, ReplicaThatRefusesATakeoverChangesNothing) {
   start_with_learners(2);
   const Membership current = cluster_->get_membership();
