@@ -14,7 +14,19 @@
 - **Wrong guess:** That a failed attempt adds no entry. A second tester (a model) showed that its source orders clients' writes, so only a committed entry now
   proves that an epoch has served.
 - **Rejected:** Omitting the failed attempt's ID from the plan. A majority may have established that log unseen, and must then join the new one.
-- **Limits:** A lineage lists 16 IDs, so the 17th failed attempt in a row no longer names the serving log. Among logs with the same commit point, the plan still prefers
-  the earlier source to one with more unconfirmed entries, and lists those as given up.
+- **Limits:** A lineage lists 16 IDs, so the 17th failed attempt in a row no longer names the serving log.
 - **Tests:** `TakeoverThatHasFailedThreeTimesIsUndone`, `SourceOfTwoFailedTakeoversDoesNotOutrankALongerLog` and
   `UncommittedWriteOfAFailedLossDoesNotRaiseTheRankOfItsSource`, which each failed without their fix.
+
+## The source's own view is lost (open)
+
+- **Found by:** The second tester, on real processes.
+- **Symptoms:**
+  1. An old voter returned with an acknowledged write after its stored commit point. The repeated command listed that batch as given up, but did not refuse as it does
+     without a failed attempt (`KnownIssueSourceOfAFailedTakeoverOutranksUnconfirmedEntries`).
+  2. Two empty replicas established a log without its source, and one became the source of a second failed attempt. It then outranked the first source, which had
+     all 10 writes (`KnownIssueEmptySourceOfAFailedLossOutranksAnEarlierSource`). The code before the fix above does the same.
+- **Cause:** An attempt overwrites its source's `last_normal_view`. The fix above recovers only an upper bound.
+- **Why no other bound works:** The status is the same whether or not the source had installed a later view, or epoch, that dropped the other log's further entries. If
+  it had, the source must win, and otherwise the other log. The lower bound, the view of its last entry, would let a damaged disk with a later view and a shorter log win.
+- **Not tried:** Storing the earlier view with the unestablished lineage, which changes a format.

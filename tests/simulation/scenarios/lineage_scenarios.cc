@@ -872,6 +872,20 @@ TEST_P(FailedTakeoverScenario, SourceOfTwoFailedTakeoversDoesNotOutrankALongerLo
   EXPECT_EQ(plan->commit_point, get_replica(1).get_status().commit_point);
 }
 
+// See journal/bugs/repeated_takeover_fails_twice.md.
+TEST_P(FailedTakeoverScenario, KnownIssueSourceOfAFailedTakeoverOutranksUnconfirmedEntries) {
+  resume_after_failed_takeover();
+  world_.run_for(1s);
+  const ReplicaStatus source = get_replica(3).get_status();
+  ReplicaStatus longer = get_replica(1).get_status();
+  ASSERT_GT(longer.sync_point, source.last_index);
+  longer.commit_point = source.commit_point;  // As after a crash.
+  const Result<LossPlan> plan = plan_loss_acceptance(
+      {source, longer, std::nullopt}, 1, [](ReplicaIndex, LogIndex) { return Hash128(); });
+  ASSERT_TRUE(plan) << plan.get_error().message;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Quorums(3).get_leader(plan->view), 1), "get_leader");
+}
+
 TEST_P(FailedTakeoverScenario, AcceptorsWaitForPreviousVotersThatStartWithThem) {
   resume_after_failed_takeover();
   for (ReplicaHost& replica : cluster_->get_replicas()) replica.lose_power();
@@ -942,6 +956,28 @@ TEST_P(LineageScenario, UncommittedWriteOfAFailedLossDoesNotRaiseTheRankOfItsSou
                            [](ReplicaIndex replica, LogIndex) { return Hash128{.low = replica}; });
   ASSERT_TRUE(plan) << plan.get_error().message;
   EXPECT_EQ(Quorums(3).get_leader(plan->view), 1);
+}
+
+// See journal/bugs/repeated_takeover_fails_twice.md.
+TEST_P(LineageScenario, KnownIssueEmptySourceOfAFailedLossOutranksAnEarlierSource) {
+  verifies_history_ = false;
+  start_with_learners(0);
+  for (const HostIndex host : {1, 2}) get_replica(host).wipe_disk();
+  get_network().isolate_hosts(get_replica_mask(0));
+  cluster_->start_all();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(1s);
+  get_network().isolate_hosts(get_replica_mask(1));
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss(/*unreachable=*/get_mask(0)));
+  world_.run_for(1s);
+
+  const Result<LossPlan> plan = plan_loss_acceptance(
+      {get_replica(0).get_status(), get_replica(1).get_status(), get_replica(2).get_status()}, 1,
+      [](ReplicaIndex, LogIndex) { return Hash128(); });
+  ASSERT_TRUE(plan) << plan.get_error().message;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Quorums(3).get_leader(plan->view), 0), "get_leader");
 }
 
 TEST_P(LineageScenario, ReplicaThatRefusesATakeoverChangesNothing) {
