@@ -333,3 +333,15 @@ def test_check_refuses_another_cluster_on_the_same_ports(start_cluster):
     assert result.returncode != 0
     assert "but the run began on cluster" in result.stderr
     assert "lost write" not in result.stdout + result.stderr
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/bench_writes_to_another_cluster.md")
+def test_proxy_of_another_cluster_than_the_configured_one_gets_no_load(start_cluster):
+    own, other = (start_cluster("--replicas", 1, "--proxies", 1) for _ in range(2))
+    result = run_cidrel("bench", "--config", own.config_path, "--duration", 1, "--rate", 20,
+                        "--connections", 1, "--workers", 1, "--wait", "sleep",
+                        f"--address=127.0.0.1:{other.get_client_port()}", check=False)
+    assert other.connect_client().execute_command("LOG.TAIL") == 0
+    assert "belongs to cluster" in result.stderr
