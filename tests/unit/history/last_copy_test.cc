@@ -503,6 +503,35 @@ TEST_F(PrivateArchiveTest, ReplacementIsReadyWhileNoReplicaHasTheDirectory) {
   EXPECT_TRUE(wait_until([&] { return is_ready(); }));
 }
 
+TEST_F(PrivateArchiveTest, KnownIssueCachedBlockKeepsAReplacementUnreadyDuringAnOutage) {
+  for (const ReplicaIndex index : {0U, 1U})
+    ASSERT_TRUE(check_entries(get_source(index), {{1000}, {2000}}));
+  ASSERT_TRUE(remove_recursively(archive_disk, "/archive/cluster"));
+  ASSERT_TRUE(open_without_history(2, 2000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_until([&] { return is_ready(); })), "Actual: false");
+}
+
+// Replica 2 returns after its peers have trimmed the entries that it has missed.
+TEST_F(LastCopyTest, KnownIssueLostObjectMakesTheRestOfAGapCountAsLost) {
+  options.retention_bytes = kLimitBytes;
+  ASSERT_TRUE(open_replica(2) && archive_through(2, 200));
+  stop_replica(2);
+  for (const ReplicaIndex index : {0U, 1U})
+    ASSERT_TRUE(open_replica(index) && archive_through(index, 2000) && wait_for_trim(index, 1000));
+  run_for(200ms);  // The trims end.
+  for (const std::string& path : list_segments(archive_disk)) {
+    if (!parse_range(path).contains({500})) continue;
+    ASSERT_TRUE(archive_disk.remove_file(path));
+  }
+  ASSERT_TRUE(open_replica(2));
+  History& history = *replicas[2].history;
+  history.skip_to({2000});
+  history.set_checkpoint_hash(compute_request_hash(2000));
+  ASSERT_TRUE(wait_until([&] { return history.is_lost({500}); }));
+  ASSERT_TRUE(check_entries(get_source(2), {{900}, {1000}}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(history.is_lost({1000})), "Actual: true");
+}
+
 class MixedLimitTest : public LastCopyTest {
  protected:
   // Only replica 0 keeps all entries, and it is down when replica 2 starts without a limit.
