@@ -8,3 +8,5 @@
   If a read fails, it waits as before.
 - **Test:** `test_learner_with_a_gap_blocks_no_removal_while_a_voter_has_the_history`, which fails with the earlier binary. Its first draft
   timed out once. It took any checkpoint for one that covers the deleted segment, but a new learner has one before the first write.
+- **Open:** Another tester (a model) showed that members with one limit and no archive trim at different positions, so the removed one
+  often has the oldest entry. The command then still waits, whatever the learner lacks. That case has no attempt and no test.
