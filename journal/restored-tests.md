@@ -138,13 +138,13 @@ Each had failed while the host stole much of the CPU, or two suites shared one d
 | `test_replica_that_missed_an_election_reports_its_catch_up`, once | Its checkpoint had 15 KB, so the state that it polls for lasted 0.1 s. A delay of 3 s before the first poll failed three of three runs | 50,000 further request IDs prolong the transfer, and those three runs pass. The assertion is unchanged |
 | `test_wrong_passwords_from_the_same_address_do_not_delay_a_login`, an expected failure, once | On a starved host, the login waited 30 s behind the wrong passwords, and the proxy closed its connection | That outcome counts as the known issue too |
 
-A second model read the changes of the two restore tests, and found them as strict.
+A second model read the changes of the last six rows, and found the assertions unchanged.
 
 The injected delays stopped random threads of the nodes for 20 to 350 ms. A replica that has not heard a peer for 300 ms omits it from its shutdown record,
 also if its own loop has stalled. With such a stall forced, these tests still fail, and are unchanged: `test_old_copy_waits_for_the_replica_with_the_write`,
 `test_wal_truncated_before_a_loss_outranks_the_abandoned_log`, `test_takeover_refuses_a_voter_that_awaits_its_shutdown_peer` and
-`test_planned_reboots_of_a_bare_majority_need_no_operator`. The last one also failed once under the random delays. A replica could instead wait
-briefly for fresh heartbeats before it writes the record; that was not tried.
+`test_planned_reboots_of_a_bare_majority_need_no_operator`. The last one also failed once under the random delays.
+That bug is [open](bugs/stall_omits_shutdown_record.md).
 
 A second model read the change of the marks, and found the assertions, limits and workloads unchanged.
 

@@ -1,5 +1,7 @@
 // The tokens by which a replica that has stopped cleanly proves that its disk is current.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/rebooted_disk_scenario.h"
 
 namespace cidrel::simulation {
@@ -61,6 +63,21 @@ TEST_P(PlannedRebootScenario, RollingRebootOfABareMajorityNeedsNoOperator) {
     commit_credits(0, "alice", 1);
   }
   EXPECT_EQ(count_probe_hits("protocol.disk_confirmed_by_tokens"), 4u);
+}
+
+TEST_P(PlannedRebootScenario, KnownIssueStallDuringACleanStopLeavesNoRecord) {
+  start_cluster_with_credits();
+  crash_replicas({3, 4});
+  get_replica(1).pause_for(kPeerTimeout + 2 * kIdleHeartbeatInterval);
+  world_.run_for(kPeerTimeout + kIdleHeartbeatInterval);
+  get_replica(2).stop_cleanly();
+  world_.run_for(1s);
+  reboot_replicas({2});
+  world_.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_disk_state(2), DiskState::kConfirmed), "get_disk_state");
+  const Attempt& write = expect_wait({0, 1, 2});
+  start_replicas({3});
+  expect_resumption(write);
 }
 
 TEST_P(PlannedRebootScenario, SecondOfThreeReplicasRebootsWithoutAnOperator) {
