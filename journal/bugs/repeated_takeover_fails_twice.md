@@ -14,7 +14,8 @@
 - **Wrong guess:** That a failed attempt adds no entry. A second tester (a model) showed that its source orders clients' writes, so only a committed entry now
   proves that an epoch has served.
 - **Rejected:** Omitting the failed attempt's ID from the plan. A majority may have established that log unseen, and must then join the new one.
-- **Limits:** A lineage lists 16 IDs, so the 17th failed attempt in a row no longer names the serving log.
+- **Limits:** A lineage lists 16 IDs, so the 17th failed attempt in a row no longer names the serving log. The takeover is then not undone, and if it completes, both
+  logs serve (`KnownIssueSeventeenthAttemptOmitsTheLogThatHasServed`). No fix was tried; the plan should drop a failed attempt's ID first.
 - **Tests:** `TakeoverThatHasFailedThreeTimesIsUndone`, `SourceOfTwoFailedTakeoversDoesNotOutrankALongerLog` and
   `UncommittedWriteOfAFailedLossDoesNotRaiseTheRankOfItsSource`, which each failed without their fix.
 

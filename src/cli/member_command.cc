@@ -90,6 +90,13 @@ Status set_voters(const MemberArguments& arguments) {
   if (!std::ranges::is_permutation(names, list_member_names(current.voters))) {
     CIDREL_RETURN_IF_ERROR(check_learners_hold_no_more(arguments.config_path, ""));
     CIDREL_RETURN_IF_ERROR(client.commit_change(std::move(next), arguments.allows_absent_voters));
+    return print_members(current);
+  }
+  // A pending change may have committed during the wait, and made these members learners.
+  if (const Result<MembershipClient> later = MembershipClient::connect(arguments.config_path);
+      later && later->get_membership().supersedes(current) &&
+      !std::ranges::is_permutation(names, list_member_names(later->get_membership().voters))) {
+    return make_error("another change has committed meanwhile; repeat the command");
   }
   return print_members(current);
 }
