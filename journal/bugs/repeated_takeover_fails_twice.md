@@ -14,8 +14,9 @@
 - **Wrong guess:** That a failed attempt adds no entry. A second tester (a model) showed that its source orders clients' writes, so only a committed entry now
   proves that an epoch has served.
 - **Rejected:** Omitting the failed attempt's ID from the plan. A majority may have established that log unseen, and must then join the new one.
-- **Limits:** A lineage lists 16 IDs, so the 17th failed attempt in a row no longer names the serving log. The takeover is then not undone, and if it completes, both
-  logs serve (`KnownIssueSeventeenthAttemptOmitsTheLogThatHasServed`). No fix was tried; the plan should drop a failed attempt's ID first.
+- **The 17th attempt:** A lineage lists 16 IDs, so it no longer named the serving log, and both logs could serve. After eight failures, a full list now gives up the ID of the
+  attempt before the last. `SeventeenthAttemptNamesTheLogThatHasServed` failed without that. An absent acceptor of the omitted attempt no longer joins by itself, and
+  further IDs from several partial attempts can still displace the serving log's; neither was tested.
 - **Tests:** `TakeoverThatHasFailedThreeTimesIsUndone`, `SourceOfTwoFailedTakeoversDoesNotOutrankALongerLog` and
   `UncommittedWriteOfAFailedLossDoesNotRaiseTheRankOfItsSource`, which each failed without their fix.
 
@@ -29,5 +30,7 @@
      all 10 writes (`KnownIssueEmptySourceOfAFailedLossOutranksAnEarlierSource`). The code before the fix above does the same.
 - **Cause:** An attempt overwrites its source's `last_normal_view`. The fix above recovers only an upper bound.
 - **Why no other bound works:** The status is the same whether or not the source had installed a later view, or epoch, that dropped the other log's further entries. If
-  it had, the source must win, and otherwise the other log. The lower bound, the view of its last entry, would let a damaged disk with a later view and a shorter log win.
+  it had, the source must win, and otherwise the other log.
+- **Tried:** The lower bound, the view of the source's last entry. It fixed both scenarios, and 175 others of lineages and losses passed. It was not kept: by reading, a damaged
+  disk with a later view and a shorter log would win, and `bind_plan_to_preview` would refuse a repeated command, whose view is then below the preview's. Neither was run.
 - **Not tried:** Storing the earlier view with the unestablished lineage, which changes a format.

@@ -33,6 +33,7 @@
 - **Rejected:** A stop with a reason once the seal's generation serves. Its scenario never reached it, since the adopters fetch only from voters, and none had the seal.
 - **What remains** has two cases with the same log and report, which need opposite answers:
   - The seal has a later view than the voter. Without a rollback, this voter has missed a view change that dropped its entry, and the next generation may need
-    it. See `KnownIssueFollowersThatKnowNoCommitAdoptASealOfALaterView`.
+    it. See `KnownIssueFollowersThatKnowNoCommitAdoptASealOfALaterView`. An independent tester (a model) showed it on real processes, where a plain restart before the
+    rollback was enough for the later view.
   - The third rule's voter has lost its majority. Without a rollback, only a minority has installed its view, and a later view has committed the older seal
     (`BUG_LEADER_REFUSES_SEAL` in the model). See `KnownIssueLeaderThatIsCutOffAfterItsFirstCommitAdoptsASeal`.

@@ -25,6 +25,16 @@ uint64_t get_log_epoch(const ReplicaStatus& status) {
   return epoch > 0 && epoch == get_epoch(status.view) && is_unestablished ? epoch - 1 : epoch;
 }
 
+// After many failed attempts, a full list of replaced logs must give up the ID of one of them, and
+// not that of the log which has served. Returns that ID, or 0.
+LogId find_dispensable_log_id(const ReplicaStatus& source) {
+  const std::vector<LogId>& ids = source.lineage.replaced_ids;
+  const bool has_failed_often =
+      !source.lineage.is_established &&
+      get_epoch(source.view) >= get_log_epoch(source) + kMaxReplacedLogs / 2;
+  return has_failed_often && ids.size() == kMaxReplacedLogs ? ids.front() : LogId{};
+}
+
 bool continues_log(const ReplicaStatus& successor, const ReplicaStatus& other) {
   const LogLineage& lineage = successor.lineage;
   const LogId other_id = other.lineage.get_stable_id();
@@ -178,9 +188,11 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
         is_voting ? incarnation
                   : std::max(incarnation + 1, get_first_incarnation(get_epoch(plan.view)));
   }
+  const LogId dispensable_id = find_dispensable_log_id(*statuses[source]);
   for (const ReplicaIndex replica : reachable) {
-    for (const LogId id : statuses[replica]->lineage.replaced_ids)
-      plan.lineage.add_replaced_log(id);
+    for (const LogId id : statuses[replica]->lineage.replaced_ids) {
+      if (id != dispensable_id) plan.lineage.add_replaced_log(id);
+    }
   }
   return plan;
 }

@@ -886,16 +886,14 @@ TEST_P(FailedTakeoverScenario, KnownIssueSourceOfAFailedTakeoverOutranksUnconfir
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Quorums(3).get_leader(plan->view), 1), "get_leader");
 }
 
-// See journal/bugs/repeated_takeover_fails_twice.md.
-TEST_P(FailedTakeoverScenario, KnownIssueSeventeenthAttemptOmitsTheLogThatHasServed) {
+TEST_P(FailedTakeoverScenario, SeventeenthAttemptNamesTheLogThatHasServed) {
   resume_after_failed_takeover(kMaxReplacedLogs);
   const Result<LossPlan> plan =
       plan_loss_acceptance({get_replica(3).get_status(), get_replica(4).get_status(), std::nullopt},
                            1, [](ReplicaIndex, LogIndex) { return Hash128(); });
   ASSERT_TRUE(plan) << plan.get_error().message;
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(plan->lineage.replaces_log(get_replica(0).get_status().lineage.id)),
-      "replaces_log");
+  for (const HostIndex host : {0, 3})
+    EXPECT_TRUE(plan->lineage.replaces_log(get_replica(host).get_status().lineage.id));
 }
 
 TEST_P(FailedTakeoverScenario, AcceptorsWaitForPreviousVotersThatStartWithThem) {
