@@ -153,6 +153,10 @@ instead of 28 s. But the faster load made the proxies split bursts. In three run
 4 to 38 s. In two runs with the original pace, it read 0.8 and 1.6 GB, and the catch-up took 2 s. In CI, on a saturated disk, that catch-up had not ended after 122 s.
 The three runs had three different builds. The reads had [another cause](bugs/page_read_scans_between_distant_payloads.md), and the requests overlap again.
 
+`test_blocked_read_skips_no_write_after_a_rewind` assumed that two disk replacements and an `accept-loss` take under 5 s. Under the sanitizers they took longer, and the read
+got the `TIMEOUT` of a proxy without a quorum, before the rewind that the test is about. It now sets `proxy.request_timeout_ms`, and has the same assertion. With a forced
+delay of 6 s, the old test fails and the new one passes.
+
 The random seeds still have no former voters that renew beside serving ones. The host was too busy to sweep such a fault over enough seeds.
 
 ## Wrong guesses

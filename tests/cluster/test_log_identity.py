@@ -194,7 +194,9 @@ def rewind_and_append(cluster):
 
 
 def test_blocked_read_skips_no_write_after_a_rewind(start_cluster):
-    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    # After `request_timeout_ms` without a quorum, the read would get TIMEOUT before the rewind.
+    cluster = start_cluster("--replicas", 3, "--proxies", 1,
+                            "--set", "proxy.request_timeout_ms=120000")
     prepare_rewind(cluster)
     connection = redis.Connection(port=cluster.get_client_port(), host="127.0.0.1",
                                   socket_timeout=60)

@@ -44,6 +44,22 @@ def test_damaged_logs_are_salvaged_after_a_change_of_voters(start_cluster):
     check_credits(cluster, replies)
 
 
+@pytest.mark.release_only
+def test_set_voters_fails_if_another_change_replaces_a_voter_that_it_awaits(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    cluster.inject_fault("partition", "replica-2", ",".join(list_names(0, 1, 3)))
+    wait_until(lambda: not cluster.get_node_status("replica-2")["ready"])
+    cluster.wait_until_ready(*list_names(0, 1, 3))
+    with subprocess.Popen([BINARY, "member", "set-voters", ",".join(list_names(0, 1, 2)),
+                           "--config", cluster.config_path],
+                          stderr=subprocess.PIPE, text=True) as command:
+        assert command.stderr.readline().startswith("waiting for")
+        set_voters(cluster, 0, 1, 3)
+        cluster.inject_fault("heal")
+        errors = command.communicate(timeout=120)[1]
+    assert command.returncode == 1 and "another change has committed" in errors
+
+
 def test_reload_needs_a_majority_of_the_voters(start_cluster):
     cluster = start_with_learners(start_cluster, 3)
     cluster.stop_node("proxy-1")
