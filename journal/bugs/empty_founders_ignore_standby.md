@@ -18,3 +18,14 @@
 - **Fix:** A replica in generation 0 that reports no log takes offers too. The rules for adopting one are unchanged.
 - **Test:** The same test now pauses the learner while the founders start. It fails without the fix.
 - **Wrong guess:** That the founders answer the learner's announcements, so that it sends them no offer.
+
+## A learner of an earlier log
+
+- **Found by:** An independent tester (a model), in the fix above.
+- **Symptom:** A cluster was formatted again at the same addresses, and the earlier log's learner still ran. Two founders then lost their disks. Both took
+  the learner's generation, and `accept-loss` failed although the third had the log.
+- **Cause:** The fix doubted every agreement, also one with a member that has a log.
+- **Fix:** After an agreement, the replica takes an offer only while no peer's heartbeat has had the ID of a log.
+- **What remains, by reading:** An offer that arrives before the first agreement is taken, as before both fixes. Stop such a learner, and erase those disks again.
+- **Test:** `test_empty_disks_beside_an_intact_founder_ignore_an_earlier_learner`. It fails with the first fix alone.
+- **Wrong guess:** That the peer table has that ID. It stores another log's heartbeat without its lineage.

@@ -377,7 +377,8 @@ class NodeRuntime::Implementation {
   bool needs_offer() const {
     return gate_->get_agreement_time() == MonotonicTime::min() ||
            (kind_ == NodeKind::kReplica && gate_->get_membership().get_generation() == 0 &&
-            gate_->make_report().log.lineage.id == LogId{});
+            gate_->make_report().log.lineage.id == LogId{} &&
+            (follower_ == nullptr || !follower_->has_peer_with_log()));
   }
 
   // On a thread of the RPC server.

@@ -260,6 +260,28 @@ def test_emptied_founders_learn_of_their_standby(start_cluster):
     assert "replica-3" in cluster.run_with_config("accept-loss", check=False).stderr
 
 
+@pytest.mark.release_only
+def test_empty_disks_beside_an_intact_founder_ignore_an_earlier_learner(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    cluster.signal_node("replica-3", signal.SIGSTOP)
+    drop_tables(cluster, ["replica-3"])
+    cluster.kill_nodes(*cluster.list_node_names())
+    for name in list_names(0, 1, 2):
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.run_with_config("format", "--name", name)
+    cluster.start()
+    send_credits(cluster, 1, 10)
+    wait_until(lambda: cluster.get_node_status("replica-0")["commit_position"] == 10)
+    cluster.kill_nodes(*list_names(1, 2))
+    for name in list_names(1, 2):
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.start_node(name)
+        wait_until(lambda: "; 1 are reachable" in cluster.get_node_status(name)["reason"])
+    cluster.signal_node("replica-3", signal.SIGCONT)
+    time.sleep(3 * DISCOVERY_SECONDS)  # The learner repeats its offer every 2 s.
+    assert [cluster.get_node_status(name)["generation"] for name in list_names(1, 2)] == [0, 0]
+
+
 def test_waiting_replica_survives_a_reload(start_cluster):
     cluster = start_with_learners(start_cluster, 1)
     remove_members(cluster, ["replica-3"])
