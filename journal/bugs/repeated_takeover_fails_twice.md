@@ -16,7 +16,7 @@
 - **Rejected:** Omitting the failed attempt's ID from the plan. A majority may have established that log unseen, and must then join the new one.
 - **The 17th attempt:** A lineage lists 16 IDs, so it no longer named the serving log, and both logs could serve. After eight failures, a full list now gives up the ID of the
   attempt before the last. `SeventeenthAttemptNamesTheLogThatHasServed` failed without that. An absent acceptor of the omitted attempt no longer joins by itself, and
-  further IDs from several partial attempts can still displace the serving log's; neither was tested.
+  further IDs from several partial attempts can still displace the serving log's. An independent tester (a model) saw the first, twice; the second was not tested.
 - **Tests:** `TakeoverThatHasFailedThreeTimesIsUndone`, `SourceOfTwoFailedTakeoversDoesNotOutrankALongerLog` and
   `UncommittedWriteOfAFailedLossDoesNotRaiseTheRankOfItsSource`, which each failed without their fix.
 
