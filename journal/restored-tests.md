@@ -155,7 +155,7 @@ The three runs had three different builds. The reads had [another cause](bugs/pa
 
 `test_blocked_read_skips_no_write_after_a_rewind` assumed that two disk replacements and an `accept-loss` take under 5 s. Under the sanitizers they took longer, and the read
 got the `TIMEOUT` of a proxy without a quorum, before the rewind that the test is about. It now sets `proxy.request_timeout_ms`, and has the same assertion. With a forced
-delay of 6 s, the old test fails and the new one passes.
+delay of 6 s, the old test fails and the new one passes. A second model found it as strict.
 
 The random seeds still have no former voters that renew beside serving ones. The host was too busy to sweep such a fault over enough seeds.
 

@@ -19,13 +19,15 @@
 - **Test:** The same test now pauses the learner while the founders start. It fails without the fix.
 - **Wrong guess:** That the founders answer the learner's announcements, so that it sends them no offer.
 
-## A learner of an earlier log
+## A learner of an earlier log (open)
 
 - **Found by:** An independent tester (a model), in the fix above.
 - **Symptom:** A cluster was formatted again at the same addresses, and the earlier log's learner still ran. Two founders then lost their disks. Both took
   the learner's generation, and `accept-loss` failed although the third had the log.
 - **Cause:** The fix doubted every agreement, also one with a member that has a log.
-- **Fix:** After an agreement, the replica takes an offer only while no peer's heartbeat has had the ID of a log.
-- **What remains, by reading:** An offer that arrives before the first agreement is taken, as before both fixes. Stop such a learner, and erase those disks again.
-- **Test:** `test_empty_disks_beside_an_intact_founder_ignore_an_earlier_learner`. It fails with the first fix alone.
-- **Wrong guess:** That the peer table has that ID. It stores another log's heartbeat without its lineage.
+- **Tried, and undone:** Taking an offer after an agreement only while no peer's heartbeat has had the ID of a log. That passed the test, but a second tester lost writes with it:
+  a founder that had missed the learner's `member add` has a log too, so no founder took the offer, and `accept-loss` gave up the learner's 100 writes without naming it.
+  An offer has no lineage, so the receiver cannot tell the two learners apart.
+- **Why the first fix stays:** Without it, that loss occurs too. This bug is an outage, unless the operator names the earlier learner in `--voters`, which resumed its log in one run.
+- **Test:** `test_empty_disks_beside_an_intact_founder_ignore_an_earlier_learner` is expected to fail.
+- **Wrong guess:** That the peer table has a peer's log ID. It stores another log's heartbeat without its lineage.

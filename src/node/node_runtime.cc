@@ -377,8 +377,7 @@ class NodeRuntime::Implementation {
   bool needs_offer() const {
     return gate_->get_agreement_time() == MonotonicTime::min() ||
            (kind_ == NodeKind::kReplica && gate_->get_membership().get_generation() == 0 &&
-            gate_->make_report().log.lineage.id == LogId{} &&
-            (follower_ == nullptr || !follower_->has_peer_with_log()));
+            gate_->make_report().log.lineage.id == LogId{});
   }
 
   // On a thread of the RPC server.

@@ -123,7 +123,6 @@ class Replica {
   LocalMember describe_member(const Membership& membership) const;
   // Whether it leads or follows with a majority, or is a learner that is current.
   bool is_log_serving() const;
-  bool has_peer_with_log() const { return lineage_tracker_.has_peer_with_log(); }
   // What a voter knows by itself about the generations after its own, in place of their tokens.
   struct EntryEvidence {
     bool is_disk_continuous = false;  // No other disk has voted for it there.

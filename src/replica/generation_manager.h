@@ -77,7 +77,6 @@ class GenerationManager final : public MembershipFollower {
   bool is_founding() const override { return is_founding_; }
   void limit_founding_versions(const Versions& supported_versions) override;
   ReportedLog describe_log() override;
-  bool has_peer_with_log() const override;
   // Enters a generation of `accept-loss --voters`, and accepts `plan` in the same step. A refusal
   // changes nothing. Blocks.
   Status force_membership(ClockReading now, const Membership& forced,

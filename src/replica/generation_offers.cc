@@ -26,8 +26,6 @@ ReportedLog GenerationManager::describe_log() {
   return log;
 }
 
-bool GenerationManager::has_peer_with_log() const { return replica_->has_peer_with_log(); }
-
 bool GenerationManager::has_unproven_seal() const {
   return membership_.seal == unsolicited_seal_ &&
          replica_->get_log().get_commit_point() < unsolicited_seal_.index;

@@ -261,6 +261,7 @@ def test_emptied_founders_learn_of_their_standby(start_cluster):
 
 
 @pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="an offer does not name its log")
 def test_empty_disks_beside_an_intact_founder_ignore_an_earlier_learner(start_cluster):
     cluster = start_with_learners(start_cluster, 1)
     cluster.signal_node("replica-3", signal.SIGSTOP)
@@ -278,8 +279,13 @@ def test_empty_disks_beside_an_intact_founder_ignore_an_earlier_learner(start_cl
         cluster.start_node(name)
         wait_until(lambda: "; 1 are reachable" in cluster.get_node_status(name)["reason"])
     cluster.signal_node("replica-3", signal.SIGCONT)
-    time.sleep(3 * DISCOVERY_SECONDS)  # The learner repeats its offer every 2 s.
-    assert [cluster.get_node_status(name)["generation"] for name in list_names(1, 2)] == [0, 0]
+    deadline = time.monotonic() + 30  # The learner repeats its offer every 2 s.
+    while time.monotonic() < deadline:
+        if any(cluster.get_node_status(name)["generation"] > 0 for name in list_names(1, 2)):
+            raise KnownIssue("an empty disk has adopted the generation of the earlier log")
+        time.sleep(0.2)
+    cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    assert cluster.connect_client().execute_command("LOG.TAIL") == 10
 
 
 def test_waiting_replica_survives_a_reload(start_cluster):

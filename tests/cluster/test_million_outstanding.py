@@ -97,7 +97,7 @@ class Scenario:
         # I/O threads can reorder batches. A proxy takes that for a loss, and then awaits a commit.
         settings = {
             "ordering": ordering, "protocol.fixed_hold_us": 1_000_000,
-            "network.send_offload": "off",
+            "network.send_offload": "off" if ordering == "leader" else "auto",
             "protocol.leader_timeout_ms": LEADER_TIMEOUT_SECONDS * 1000,
             "protocol.max_uncommitted_bytes": 1 << 30,
             "protocol.max_in_flight_bytes": MAX_WINDOW_BYTES,

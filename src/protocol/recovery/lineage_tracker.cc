@@ -59,11 +59,6 @@ bool LineageTracker::record_heartbeat(ReplicaIndex source, const Heartbeat& hear
   return has_changed;
 }
 
-bool LineageTracker::has_peer_with_log() const {
-  return std::ranges::any_of(peer_logs_,
-                             [](const PeerLog& peer) { return peer.lineage.id != LogId{}; });
-}
-
 bool LineageTracker::has_newly_formatted_peer() const {
   bool has_peer = false;
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {

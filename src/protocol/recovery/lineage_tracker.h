@@ -48,8 +48,6 @@ class LineageTracker {
   bool has_peer_awaiting_renewal() const;
   // Among the live peers, by their last heartbeats and whatever their LogIds.
   bool has_newly_formatted_peer() const;
-  // Whether any peer's last heartbeat had a LogId.
-  bool has_peer_with_log() const;
   // Ends a pending renewal that a majority has installed, and returns whether it did.
   // `is_role_durable` is as in Heartbeat.
   bool confirm_renewal(bool is_role_durable);

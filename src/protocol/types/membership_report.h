@@ -56,8 +56,6 @@ class MembershipFollower {
   // Gets the answers of the replicas at the addresses that this node has. For a replica, they
   // include its own report from the start of the discovery.
   virtual void handle_discovery(std::vector<MembershipReport> reports) = 0;
-  // Whether this is a replica, and a peer's last heartbeat had the ID of a log.
-  virtual bool has_peer_with_log() const { return false; }
   // Whether this is a formatted replica that has yet to choose the cluster's versions.
   virtual bool is_founding() const { return false; }
   // Gets the highest versions of another member's binary.
